@@ -1,16 +1,13 @@
-# No failover ends while the leader's large packets are lost (open)
+# No failover ended while the leader's large packets were lost
 
 **Found by** an independent test of network faults.
 
-**How it shows.** Three hosts have 2 + 1 cards, and a filter silently drops packets of over 1,200 bytes. In single runs at 100,000 packets/s:
+**How it showed.** Three hosts had 2 + 1 cards, and a filter silently dropped packets of over 1,200 bytes. Any other host with that fault was failed over within 1.2 s. If it was the leader's, half of the other hosts' packets failed until the end of the run.
 
-| Dropped | Result for a client on another host |
-|---|---|
-| To any host, from a host without the leader, or between two hosts | The host is failed over within 1.2 s, and no packet fails |
-| From the leader's host, with SQLite or etcd | Half of the packets are refused or time out until the end of the run |
+**Cause.** The failover's log entries need full datagrams, and a link retransmitted a segment at its first size for ever.
 
-**Cause.** By the code, the failover's log entries need full datagrams, so they never reach the other hosts. A link retransmits a segment at its first size. With etcd, it was not traced why the other controllers did not restore the service.
+**Fix.** A link whose first unacknowledged segment is lost four times, while later frames arrive but no segment of its size, sends packets of at most 1,200 bytes for 2 s. It retransmits the larger segments that it has already numbered in parts of 1,024 bytes, which the receiver joins. It also stops combining datagrams with GSO, because a filter on a virtual device sees those as one large packet. No host needs a failover for this fault now.
 
-**No fix was tried.** A link would have to detect the path's MTU, and to split segments that it has already numbered. A lower `--mtu` avoids it on any path that carries 1,280 bytes.
+**Cost.** The wire protocol has a new flag. While the fault lasts, the link tries full datagrams every 2 s, which delays it by about five round trips each time. A link that loses most of its frames can use the small ones needlessly. A path that drops even smaller packets still counts as cut, and etcd's TCP connections depend on the kernel's `tcp_mtu_probing`.
 
-**Test.** `test_failover_ends_although_the_leaders_large_packets_are_lost` is expected to fail.
+**Tests.** `test_failover_ends_although_the_leaders_large_packets_are_lost`, `delivers_once_and_in_order_if_large_frames_are_lost_too` and `sends_small_frames_only_while_large_ones_are_lost`.

@@ -6,10 +6,8 @@ import time
 from fault_scenario import THREE_HOSTS, start_idle_cluster
 from faults.deployment import index_members
 from faults.injection import crash_processes
-from known_issue import check_promise, mark_known_issue
 
 
-@mark_known_issue("a link never sends smaller datagrams than its MTU allows")
 def test_failover_ends_although_the_leaders_large_packets_are_lost(tmp_path):
     with start_idle_cluster(tmp_path, **THREE_HOSTS) as deployment:
         first_host = deployment.hosts[0]
@@ -28,4 +26,4 @@ def test_failover_ends_although_the_leaders_large_packets_are_lost(tmp_path):
             deadline = time.monotonic() + 5
             while not (has_ended := is_repaired()) and time.monotonic() < deadline:
                 time.sleep(0.2)
-    check_promise(has_ended, "the repair has not ended")
+    assert has_ended, "the repair has not ended"

@@ -35,6 +35,10 @@ constexpr DelayWindow::Limits kSharedWindowLimits{.target_delay = 30ms,
 /// A data segment joins a control segment only if it can be at least this large.
 constexpr std::size_t kMinJoinedSegmentSize = 256;
 
+/// After this many losses of one segment, the link sends small frames for kSmallFrameDuration.
+constexpr int kMaxSegmentLossCount = 4;
+constexpr Duration kSmallFrameDuration = 2s;
+
 std::uint32_t to_timestamp_us(TimePoint time) {
   return static_cast<std::uint32_t>(time.time_since_epoch() / 1us);
 }
@@ -92,6 +96,9 @@ bool ReliableLink::handle_frame(std::uint64_t frame_number, ByteSpan body, TimeP
     return true;
   }
   handle_acknowledgements(header, nullptr, now);
+  if ((header.flags & SegmentHeader::kHasPart) != 0) {
+    return handle_part(header, payload, now);
+  }
   if (header.first_segment_size == 0) {
     return handle_segment(header.channel_index, header.sequence, payload, now);
   }
@@ -117,6 +124,17 @@ bool ReliableLink::handle_segment(std::size_t channel_index, std::uint32_t seque
     }
   }
   return !stream.is_corrupt();
+}
+
+bool ReliableLink::handle_part(const SegmentHeader& header, ByteSpan payload, TimePoint now) {
+  SegmentPartHeader part_header;
+  if (payload.size() < sizeof(part_header)) {
+    return false;
+  }
+  std::memcpy(&part_header, payload.data(), sizeof(part_header));
+  const std::vector<std::byte> segment = receive_streams_[header.channel_index].assemble_segment(
+      header.sequence, part_header, payload.subspan(sizeof(part_header)));
+  return handle_segment(header.channel_index, header.sequence, segment, now);
 }
 
 void ReliableLink::handle_acknowledgements(const SegmentHeader& header,
@@ -200,6 +218,9 @@ void ReliableLink::detect_losses(TimePoint now) {
     if (report.overtaken_send_time) {
       loss_deadline_ = std::min(loss_deadline_, *report.overtaken_send_time + loss_delay);
     }
+    if (stream.get_first_segment_loss_count() >= kMaxSegmentLossCount) {
+      small_frame_end_time_ = now + kSmallFrameDuration;
+    }
     if (report.lost_frame_number > recovery_frame_number_) {
       recovery_frame_number_ = sent_frame_number_;
       congestion_window_ =
@@ -271,7 +292,7 @@ bool ReliableLink::prepare_frame(TimePoint now) {
   const bool is_coalescing = channel == Channel::kData && should_coalesce_data(now);
   coalescing_deadline_ =
       is_coalescing ? data_send_time_ + get_coalescing_interval() : TimePoint::max();
-  return now >= get_deadline() || (channel && !is_coalescing);
+  return now >= get_deadline() || split_segment_ || (channel && !is_coalescing);
 }
 
 SegmentHeader ReliableLink::make_header(TimePoint now) {
@@ -301,6 +322,26 @@ SendStream::Transmission ReliableLink::take_segment(Channel channel, std::size_t
   return transmission;
 }
 
+std::size_t ReliableLink::write_part(SegmentHeader& header, std::byte* payload) {
+  SplitSegment& segment = split_segment_.value();
+  // The first part varies, so a short queue does not always drop the same ones.
+  const SegmentPartHeader part_header{
+      static_cast<std::uint16_t>(segment.bytes.size()),
+      static_cast<std::uint16_t>(sent_frame_number_ % count_parts(segment.bytes.size()))};
+  const ByteSpan rest = ByteSpan(segment.bytes).subspan(part_header.part_index * kSegmentPartSize);
+  const std::size_t part_size = std::min(rest.size(), kSegmentPartSize);
+  std::memcpy(payload, &part_header, sizeof(part_header));
+  std::memcpy(payload + sizeof(part_header), rest.data(), part_size);
+  header.channel_index = to_index(segment.channel);
+  header.sequence = segment.sequence;
+  header.flags |= SegmentHeader::kHasPart;
+  if (sent_frame_number_ == segment.last_frame_number) {
+    header.flags |= SegmentHeader::kRequestsAcknowledgement;
+    split_segment_.reset();
+  }
+  return sizeof(part_header) + part_size;
+}
+
 ReliableLink::OutboundFrame ReliableLink::write_frame(std::byte* body, TimePoint now) {
   SegmentHeader header = make_header(now);
   OutboundFrame frame{.frame_number = ++sent_frame_number_, .body_size = sizeof(header)};
@@ -309,18 +350,36 @@ ReliableLink::OutboundFrame ReliableLink::write_frame(std::byte* body, TimePoint
     frame.body_size += payload.size();
   };
 
-  const std::optional<Channel> channel = find_sendable_channel();
-  if (channel) {
-    const SendStream::Transmission first = take_segment(*channel, max_segment_size_, header, now);
+  const std::size_t max_size =
+      uses_small_frames(now) ? std::min(max_segment_size_, kSegmentPartSize) : max_segment_size_;
+  const std::optional<Channel> channel =
+      split_segment_ ? split_segment_->channel : find_sendable_channel();
+  SendStream::Transmission first;
+  if (channel && !split_segment_) {
+    first = take_segment(*channel, max_size, header, now);
+    if (first.payload.size() > max_size) {
+      const std::uint64_t last_frame_number =
+          sent_frame_number_ + count_parts(first.payload.size()) - 1;
+      split_segment_ = {*channel,
+                        first.sequence,
+                        {first.payload.begin(), first.payload.end()},
+                        last_frame_number};
+      send_streams_[to_index(*channel)].set_last_frame_number(first.sequence, last_frame_number);
+    }
+  }
+  if (split_segment_) {
+    frame.is_retransmission = true;
+    frame.body_size += write_part(header, body + sizeof(header));
+  } else if (channel) {
     header.channel_index = to_index(*channel);
     header.sequence = first.sequence;
     frame.is_retransmission = first.is_retransmission;
     append_payload(first.payload);
     const std::size_t used_size = first.payload.size() + sizeof(first.sequence);
-    if (channel == Channel::kControl && used_size + kMinJoinedSegmentSize <= max_segment_size_ &&
+    if (channel == Channel::kControl && used_size + kMinJoinedSegmentSize <= max_size &&
         is_sendable(Channel::kData) &&
         !send_streams_[to_index(Channel::kData)].has_lost_segment()) {
-      const auto second = take_segment(Channel::kData, max_segment_size_ - used_size, header, now);
+      const auto second = take_segment(Channel::kData, max_size - used_size, header, now);
       header.first_segment_size = first.payload.size();
       append_payload(to_bytes(second.sequence));
       append_payload(second.payload);

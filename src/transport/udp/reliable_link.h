@@ -17,6 +17,7 @@ struct SegmentHeader {
   static constexpr std::uint8_t kRequestsAcknowledgement = 1;  ///< Without the usual delay.
   static constexpr std::uint8_t kHasGap = 2;  ///< `acknowledgements` omits received segments.
   static constexpr std::uint8_t kHasSelectiveAcknowledgements = 4;
+  static constexpr std::uint8_t kHasPart = 8;  ///< A SegmentPartHeader and its part follow.
 
   std::array<SegmentAcknowledgement, kChannels.size()> acknowledgements{};
   /// The highest frame number that the sender has received.
@@ -41,6 +42,9 @@ static_assert(sizeof(SegmentHeader) == 40);
 ///
 /// On a slow path, small amounts of data wait for up to one round trip after the previous
 /// segment. Queueing lengthens the round trip, so the frame rate settles below the path's limit.
+///
+/// If a segment keeps getting lost while only smaller frames arrive, the link sends small frames
+/// for a while, and retransmits larger segments in parts.
 class ReliableLink {
  public:
   struct OutboundFrame {
@@ -75,6 +79,9 @@ class ReliableLink {
   /// Writes at most `max_body_size` bytes. Requires that prepare_frame() has just returned true.
   OutboundFrame write_frame(std::byte* body, TimePoint now);
 
+  /// Returns whether the path has lately seemed to drop large frames.
+  bool uses_small_frames(TimePoint now) const { return now < small_frame_end_time_; }
+
   /// Returns the time of the next timer. Valid after prepare_frame() has returned false.
   TimePoint get_deadline() const;
 
@@ -97,10 +104,19 @@ class ReliableLink {
  private:
   using SelectiveAcknowledgements = std::array<SelectiveAcknowledgement, kChannels.size()>;
 
+  /// A retransmission whose parts take consecutive frames.
+  struct SplitSegment {
+    Channel channel{};
+    std::uint32_t sequence = 0;
+    std::vector<std::byte> bytes;
+    std::uint64_t last_frame_number = 0;
+  };
+
   void handle_acknowledgements(const SegmentHeader& header,
                                const SelectiveAcknowledgements* selective, TimePoint now);
   bool handle_segment(std::size_t channel_index, std::uint32_t sequence, ByteSpan payload,
                       TimePoint now);
+  bool handle_part(const SegmentHeader& header, ByteSpan payload, TimePoint now);
   void record_data_acknowledgement(Duration round_trip, std::size_t size, TimePoint now);
   void update_round_trip_time(Duration sample);
   void detect_losses(TimePoint now);
@@ -116,6 +132,8 @@ class ReliableLink {
   SegmentHeader make_header(TimePoint now);
   SendStream::Transmission take_segment(Channel channel, std::size_t max_size,
                                         SegmentHeader& header, TimePoint now);
+  /// Writes the next part of `split_segment_` to `payload`, and returns its size.
+  std::size_t write_part(SegmentHeader& header, std::byte* payload);
 
   std::size_t max_segment_size_;
   std::array<SendStream, kChannels.size()> send_streams_;
@@ -140,6 +158,8 @@ class ReliableLink {
   /// When the data channel last sent a segment.
   TimePoint data_send_time_{};
   TimePoint coalescing_deadline_ = TimePoint::max();
+  TimePoint small_frame_end_time_ = TimePoint::min();
+  std::optional<SplitSegment> split_segment_;
 
   // Receiving.
   std::uint64_t received_frame_number_ = 0;

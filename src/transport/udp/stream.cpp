@@ -81,7 +81,13 @@ std::size_t SendStream::acknowledge_segment(Segment& segment) {
   const SegmentState old_state = std::exchange(segment.state, SegmentState::kAcknowledged);
   in_flight_size_ -= old_state == SegmentState::kInFlight ? segment.size : 0;
   lost_count_ -= old_state == SegmentState::kLost ? 1 : 0;
-  return old_state == SegmentState::kAcknowledged ? 0 : segment.size;
+  if (old_state == SegmentState::kAcknowledged) {
+    return 0;
+  }
+  if (segment.size >= segments_.front().size) {
+    first_segment_loss_count_ = 0;
+  }
+  return segment.size;
 }
 
 std::size_t SendStream::apply_acknowledgement(const SegmentAcknowledgement& acknowledgement,
@@ -127,6 +133,7 @@ SendStream::LossReport SendStream::detect_losses(std::uint64_t received_frame_nu
     segment.state = SegmentState::kLost;
     in_flight_size_ -= segment.size;
     ++lost_count_;
+    first_segment_loss_count_ += &segment == &segments_.front() ? 1 : 0;
     report.lost_frame_number = std::max(report.lost_frame_number, segment.frame_number);
   }
   return report;
@@ -150,8 +157,27 @@ void ReceiveStream::insert_segment(std::uint32_t sequence, ByteSpan payload) {
   }
 }
 
+std::vector<std::byte> ReceiveStream::assemble_segment(std::uint32_t sequence,
+                                                       SegmentPartHeader header, ByteSpan part) {
+  const std::size_t offset = header.part_index * kSegmentPartSize;
+  if (sequence - next_sequence_ >= kMaxOutstandingSegmentCount || offset >= header.segment_size ||
+      part.size() != std::min(kSegmentPartSize, header.segment_size - offset)) {
+    return {};
+  }
+  PartialSegment& segment = partial_segments_[sequence];
+  if (segment.bytes.size() != header.segment_size) {
+    segment = {std::vector<std::byte>(header.segment_size), {}};
+  }
+  std::ranges::copy(part, &segment.bytes[offset]);
+  if (segment.has_part.set(header.part_index).count() < count_parts(header.segment_size)) {
+    return {};
+  }
+  return std::move(partial_segments_.extract(sequence).mapped().bytes);
+}
+
 void ReceiveStream::append_segment(ByteSpan payload) {
   std::copy(payload.begin(), payload.end(), buffer_.append(payload.size()));
+  partial_segments_.erase(next_sequence_);
   ++next_sequence_;
 }
 

@@ -24,6 +24,9 @@ inline constexpr std::uint32_t kInitialStreamPosition = 0xFFFFFF00;
 /// The limit on a sender's unacknowledged bytes, and on a receiver's undelivered bytes.
 inline constexpr std::uint32_t kStreamWindowSize = 512 * 1024;
 inline constexpr std::uint32_t kMaxOutstandingSegmentCount = 1024;
+/// The size of the parts in which a segment crosses a path that drops large datagrams. With all
+/// headers, a part fits an IPv6 packet of 1,200 bytes.
+inline constexpr std::size_t kSegmentPartSize = 1024;
 
 /// Compares two counters modulo 2^32.
 constexpr bool is_serial_before(std::uint32_t left, std::uint32_t right) {
@@ -35,6 +38,17 @@ struct SegmentAcknowledgement {
   std::uint32_t next_sequence = 0;
   /// The stream offset up to which the receiver has room.
   std::uint32_t offset_limit = 0;
+};
+
+constexpr std::size_t count_parts(std::size_t segment_size) {
+  return (segment_size + kSegmentPartSize - 1) / kSegmentPartSize;
+}
+
+/// Precedes the bytes of a part.
+struct SegmentPartHeader {
+  std::uint16_t segment_size = 0;
+  /// The part starts at `part_index * kSegmentPartSize`.
+  std::uint16_t part_index = 0;
 };
 
 /// Bit `i` says that segment `next_sequence + i` has arrived.
@@ -86,10 +100,18 @@ class SendStream {
   /// and not after `latest_send_time`.
   LossReport detect_losses(std::uint64_t received_frame_number, TimePoint latest_send_time);
 
+  /// Declares that the transmission of segment `sequence` continues until `frame_number`.
+  void set_last_frame_number(std::uint32_t sequence, std::uint64_t frame_number) {
+    segments_[sequence - first_sequence_].frame_number = frame_number;
+  }
+
   std::size_t get_unsent_size() const {
     return buffer_.get_size() - (sent_offset_ - acknowledged_offset_);
   }
   bool has_lost_segment() const { return lost_count_ > 0; }
+  /// Returns how often the first unacknowledged segment was lost since one of at least its size was
+  /// acknowledged.
+  int get_first_segment_loss_count() const { return first_segment_loss_count_; }
   /// Returns whether every queued byte has been acknowledged.
   bool is_empty() const { return buffer_.get_size() == 0; }
   std::size_t get_in_flight_size() const { return in_flight_size_; }
@@ -117,12 +139,17 @@ class SendStream {
   std::uint32_t offset_limit_ = kInitialStreamPosition + kStreamWindowSize;
   std::size_t in_flight_size_ = 0;
   std::size_t lost_count_ = 0;
+  int first_segment_loss_count_ = 0;
 };
 
 class ReceiveStream {
  public:
   /// Ignores a duplicate, and a segment outside the window. Invalidates the messages read so far.
   void insert_segment(std::uint32_t sequence, ByteSpan payload);
+  /// Returns the segment once all its parts have arrived. Ignores a part that is outside the window
+  /// or does not match `header`.
+  std::vector<std::byte> assemble_segment(std::uint32_t sequence, SegmentPartHeader header,
+                                          ByteSpan part);
 
   bool is_empty() const { return buffer_.get_size() == 0; }
   bool has_message() const;
@@ -139,11 +166,17 @@ class ReceiveStream {
   SelectiveAcknowledgement get_selective_acknowledgement() const;
 
  private:
+  struct PartialSegment {
+    std::vector<std::byte> bytes;
+    std::bitset<count_parts(UINT16_MAX)> has_part;
+  };
+
   void append_segment(ByteSpan payload);
 
   ByteQueue buffer_;  ///< Starts at `read_offset_`.
   std::map<std::uint32_t, std::vector<std::byte>> early_segments_;
   std::size_t early_size_ = 0;
+  std::map<std::uint32_t, PartialSegment> partial_segments_;
   std::uint32_t next_sequence_ = kInitialStreamPosition;
   std::uint32_t read_offset_ = kInitialStreamPosition;
 };

@@ -326,7 +326,7 @@ void UdpEndpoint::transmit_link_frames(UdpLink& link) {
     const std::size_t size = frame.body_size + kFrameOverhead;
     link.header.frame_number = frame.frame_number;
     link.signer.sign_frame(link.header, {datagram, size});
-    socket_.commit_datagram(link.address, size);
+    socket_.commit_datagram(link.address, size, !link.streams.uses_small_frames(context_.now));
     context_.counters.udp_retransmissions += frame.is_retransmission ? 1 : 0;
   }
   link.deadline = link.streams.get_deadline();

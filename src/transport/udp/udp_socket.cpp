@@ -173,8 +173,9 @@ bool UdpSocket::can_extend_last_message(const SocketAddress& destination, std::s
          std::memcmp(&message.address.storage, &destination.storage, sizeof(sockaddr_in6)) == 0;
 }
 
-void UdpSocket::commit_datagram(const SocketAddress& destination, std::size_t size) {
-  if (can_extend_last_message(destination, size)) {
+void UdpSocket::commit_datagram(const SocketAddress& destination, std::size_t size,
+                                bool allows_offload) {
+  if (allows_offload && can_extend_last_message(destination, size)) {
     send_batch_.messages[queued_message_count_ - 1].buffer.iov_len += size;
   } else {
     send_batch_.messages[queued_message_count_++] = {

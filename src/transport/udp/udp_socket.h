@@ -61,7 +61,10 @@ class UdpSocket {
 
   /// Returns room for get_max_datagram_size() bytes, which commit_datagram() then queues.
   std::byte* reserve_datagram();
-  void commit_datagram(const SocketAddress& destination, std::size_t size);
+  /// Without `allows_offload`, the datagram joins no earlier one in a GSO message, which a packet
+  /// filter or a virtual device can treat as one large packet.
+  void commit_datagram(const SocketAddress& destination, std::size_t size,
+                       bool allows_offload = true);
   void flush_datagrams();
 
  private:

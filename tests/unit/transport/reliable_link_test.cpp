@@ -16,6 +16,8 @@ struct NetworkConditions {
   /// A tail-drop queue in each direction.
   Duration time_per_byte = 1ns;
   std::int64_t queue_size = 4'000'000;
+  /// Larger bodies are dropped.
+  std::size_t max_path_body_size = SIZE_MAX;
 };
 
 /// Two ReliableLinks that exchange the test messages on both channels, in simulated time.
@@ -119,7 +121,7 @@ class SimulatedNetwork {
       ++frame_count;
       retransmission_count += frame.is_retransmission ? 1 : 0;
       side.queue_empty_time = std::max(side.queue_empty_time, now_);
-      if (draw_event(conditions.loss_probability) ||
+      if (draw_event(conditions.loss_probability) || body.size() > conditions.max_path_body_size ||
           side.queue_empty_time - now_ > conditions.queue_size * conditions.time_per_byte) {
         continue;
       }
@@ -150,7 +152,10 @@ double measure_goodput(SimulatedNetwork& network) {
   return static_cast<double>(network.delivered_size) / 200e3;
 }
 
-TEST(ReliableLinkTest, delivers_once_and_in_order_under_seeded_faults) {
+/// The body of an IPv6 packet of 1,200 bytes.
+constexpr std::size_t kSmallPathBodySize = 1096;
+
+void check_delivery_under_seeded_faults(std::size_t max_path_body_size) {
   for (std::uint64_t seed = 0; seed < 60; ++seed) {
     SCOPED_TRACE(testing::Message() << "seed=" << seed);
     std::mt19937_64 random(seed);
@@ -160,7 +165,8 @@ TEST(ReliableLinkTest, delivers_once_and_in_order_under_seeded_faults) {
                               .loss_probability = draw_probability(),
                               .duplication_probability = draw_probability(),
                               .reordering_probability = draw_probability(),
-                              .queue_size = seed % 3 == 0 ? 20'000 : 4'000'000},
+                              .queue_size = seed % 3 == 0 ? 20'000 : 4'000'000,
+                              .max_path_body_size = max_path_body_size},
                              seed);
     for (int step = 0; step < 60; ++step) {
       for (std::size_t count = random() % (step % 20 == 0 ? 2000 : 10); count > 0; --count) {
@@ -172,6 +178,47 @@ TEST(ReliableLinkTest, delivers_once_and_in_order_under_seeded_faults) {
     network.run_for(60s);
     ASSERT_EQ(network.latencies.size(), network.sent_count);
     ASSERT_EQ(network.get_link_deadline(), TimePoint::max());
+  }
+}
+
+TEST(ReliableLinkTest, delivers_once_and_in_order_under_seeded_faults) {
+  check_delivery_under_seeded_faults(SIZE_MAX);
+}
+
+TEST(ReliableLinkTest, delivers_once_and_in_order_if_large_frames_are_lost_too) {
+  check_delivery_under_seeded_faults(kSmallPathBodySize);
+}
+
+TEST(ReliableLinkTest, sends_small_frames_only_while_large_ones_are_lost) {
+  for (const std::size_t max_body_size : {1416, 8917}) {
+    SimulatedNetwork network(
+        {.max_body_size = max_body_size, .max_path_body_size = kSmallPathBodySize}, 1);
+    network.make_message = [](std::size_t index) {
+      return std::string(2000, static_cast<char>(index));
+    };
+    const auto send_messages = [&] {
+      for (int step = 0; step < 5000; ++step) {
+        ASSERT_TRUE(network.send_next_message(0, kChannels[step % 2]));
+        network.run_for(1ms);
+      }
+    };
+    send_messages();
+    network.conditions.max_path_body_size = SIZE_MAX;
+    send_messages();
+    network.run_for(10ms);
+    EXPECT_EQ(network.latencies.size(), network.sent_count);
+    EXPECT_LT(network.get_latency(1), 25ms);
+    EXPECT_FALSE(network.get_link(0).uses_small_frames(network.get_time()));
+  }
+}
+
+TEST(ReliableLinkTest, congestion_and_random_loss_cause_no_small_frames) {
+  for (const NetworkConditions& conditions : {NetworkConditions{.loss_probability = 0.1},
+                                              {.time_per_byte = 10ns, .queue_size = 20'000}}) {
+    SimulatedNetwork network(conditions, 1);
+    measure_goodput(network);
+    EXPECT_GT(network.retransmission_count, 0);
+    EXPECT_FALSE(network.get_link(0).uses_small_frames(network.get_time()));
   }
 }
 
@@ -337,6 +384,7 @@ TEST(ReliableLinkTest, rejects_malformed_bodies) {
   EXPECT_FALSE(is_accepted(to_bytes(Body{{.channel_index = 2}})));
   EXPECT_FALSE(is_accepted(to_bytes(Body{{.first_segment_size = 5}})));
   EXPECT_FALSE(is_accepted(to_bytes(Body{{.received_frame_number = 1}})));
+  EXPECT_FALSE(is_accepted(to_bytes(SegmentHeader{.flags = SegmentHeader::kHasPart})));
   EXPECT_FALSE(
       is_accepted(to_bytes(Body{{.flags = SegmentHeader::kHasSelectiveAcknowledgements}})));
 }
