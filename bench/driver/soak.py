@@ -68,11 +68,13 @@ class EventRunner:
     def fail_host(self) -> None:
         # A failover needs a controller, so the host of the only one is not a single fault.
         first_index = 0 if self.deployment.list_processes("etcd") else 1
-        # Nor is a host with over half of the service cards, which has both copies of some records.
-        cards = self.deployment.list_processes("service-card")
-        host = self.random.choice([
-            host for host in self.deployment.hosts[first_index:]
-            if 2 * sum(card.host == host for card in cards) <= len(cards)])
+        hosts = self.deployment.hosts[first_index:]
+        # Nor is a host that has both copies of some records, which only the largest one can.
+        if self.deployment.get_status()["same_host_partition_count"]:
+            cards = self.deployment.list_processes("service-card")
+            hosts = [host for host in hosts
+                     if 2 * sum(card.host == host for card in cards) <= len(cards)]
+        host = self.random.choice(hosts)
         self.inject_fault(host, host.directory.name)
 
     def fail_link(self) -> None:
