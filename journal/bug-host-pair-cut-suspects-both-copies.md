@@ -17,8 +17,6 @@ Two further causes showed in the same tests:
 
 **Cost.** A cut can take more cards than the smallest cover has. If both ends of a link hold last copies, which takes a second fault, the partitions of the one that goes wait for the end of the cut.
 
-**Seen once more, and not reproduced.** In 1 of 12 real cuts with 0 + 3 + 3 service cards, a card of the serving side missed a probe 56 ms after the first suspicion. The sides switched, and that card stayed out with last copies while the cut lasted. 270 simulated cuts with pauses at various times all recovered, so no test shows it.
-
-**Open, without a test.** An independent test found two older cases in which about half of the saved packets fail while a cut lasts. Both need all interface cards to be on one host. An embedded client across the cut reaches neither them nor that host's service cards. And if the leader's host is across the cut, missing heartbeats take the interface cards' side. No fix was tried.
+**Later cases.** A [stall](bug-stall-during-a-cut-switches-sides.md) could still switch the sides. A [crash](bug-crash-during-a-cut.md), and a [cut from the only interface card](bug-cut-from-the-only-interface-host.md), are open.
 
 **Tests.** `cut_between_two_hosts_suspects_no_last_copy`, `cut_under_light_traffic_fails_no_saved_packet`, `pause_during_a_cut_causes_no_lasting_outage` and `LinkCoverTest`.

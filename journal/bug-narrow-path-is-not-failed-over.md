@@ -10,8 +10,10 @@
 
 **Still open.** With service cards on only two hosts, a narrow path looks like an overloaded network, because no other path keeps up. Up to 52,000 packets then timed out in 5 s. `narrow_path_between_the_only_service_hosts_fails_no_saved_packet` is expected to fail.
 
-**Also open, without a test.** An independent test ran `card add` behind a path of 4 Mbit/s that carried its traffic. The copies got a healthy host failed over in 4 of 9 runs, against 0 of 6 before this rule; no packet failed. Suspending the rule while a card of either host fills did not help: the rule for a low rate then failed over healthy cards in 4 of 4 runs.
+**Also open.** [`card add` behind a narrow path](bug-card-add-over-a-narrow-path.md) can trigger this rule.
 
 **Failed attempt.** The guards of a slow card against overload and CPU shortage delayed real failovers by seconds, or for good: the path's other end has backlogs too.
 
 **Test.** `path_that_is_too_narrow_for_the_writes_fails_no_saved_packet`, at three rates. On real processes, five runs at 2 to 4 Mbit/s failed no packet.
+
+That test first required that none of its flood's connections is refused. That cannot hold since [a congested stream refuses a flood](bug-flood-delays-writes-of-saved-connections.md): up to half are refused, until 5 s after the failover. `failover_ends_the_delays_and_refusals_while_the_path_stays_narrow` requires that none is from 6 s after the fault on, and that saved packets wait at most 50 ms.

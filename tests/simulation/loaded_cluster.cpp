@@ -42,7 +42,9 @@ LoadedCluster::LoadedCluster(Environment& environment, const ClusterConfig& conf
   // Each embedded client replaces one interface card. Fewer links would fill their messages, whose
   // size is not divided by kScale.
   const std::uint32_t clients_per_host =
-      config.embedded_client_mask == 0 ? 1 : config.interface_card_count / config.host_count;
+      config.embedded_client_mask == 0
+          ? 1
+          : std::max(config.interface_card_count / config.host_count, 1U);
   for (std::uint32_t index = 0; index < config.host_count * clients_per_host; ++index) {
     clients_.emplace_back(cluster, kFirstClientPort + index, window / clients_per_host)
         .open_connections(connection_count / clients_per_host);

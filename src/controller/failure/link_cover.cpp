@@ -51,10 +51,27 @@ std::set<std::string_view> list_hosts_with_link_suspects(const MemberTable& memb
   return hosts;
 }
 
-/// Returns the hosts without which the cluster would lack a partition, an interface card or a
-/// second service card.
-std::set<std::string_view> list_required_hosts(const AssignmentTable& assignments,
-                                               const MemberTable& members) {
+/// Returns the hosts that have all live copies of some partition.
+std::set<std::string_view> list_sole_holder_hosts(const AssignmentTable& assignments,
+                                                  const MemberTable& members) {
+  std::set<std::string_view> hosts;
+  for (const auto& [range, assignment] : assignments.get_runs()) {
+    const Member* owner = members.find_member(assignment.owner.holder);
+    const auto is_beside_owner = [&](const Copy& copy) {
+      const Member* holder = members.find_member(copy.holder);
+      return holder != nullptr && holder->address.host == owner->address.host;
+    };
+    if (owner != nullptr && !assignment.replicas.empty() &&
+        std::ranges::all_of(assignment.replicas, is_beside_owner)) {
+      hosts.insert(owner->address.host);
+    }
+  }
+  return hosts;
+}
+
+/// Returns the hosts without which the cluster would lack an interface card or a second service
+/// card.
+std::set<std::string_view> list_required_hosts(const MemberTable& members) {
   RoleCounts total_counts;
   std::map<std::string_view, RoleCounts> counts_by_host;
   for (const Member& member : members.get_members()) {
@@ -70,18 +87,15 @@ std::set<std::string_view> list_required_hosts(const AssignmentTable& assignment
       hosts.insert(host);
     }
   }
-  for (const auto& [range, assignment] : assignments.get_runs()) {
-    const Member* owner = members.find_member(assignment.owner.holder);
-    const auto is_beside_owner = [&](const Copy& copy) {
-      const Member* holder = members.find_member(copy.holder);
-      return holder != nullptr && holder->address.host == owner->address.host;
-    };
-    if (owner != nullptr && !assignment.replicas.empty() &&
-        std::ranges::all_of(assignment.replicas, is_beside_owner)) {
-      hosts.insert(owner->address.host);
-    }
-  }
   return hosts;
+}
+
+/// Returns whether a service card outside the hosts of two cards can copy records between them.
+bool has_third_service_host(const MemberTable& members, const Member& first, const Member& second) {
+  return std::ranges::any_of(members.get_members(), [&](const Member& card) {
+    return card.role == MemberRole::kServiceCard && card.state != MemberState::kDead &&
+           card.address.host != first.address.host && card.address.host != second.address.host;
+  });
 }
 
 std::optional<LinkSuspect> select_next_suspect(const std::vector<FailedLink>& links,
@@ -94,7 +108,9 @@ std::optional<LinkSuspect> select_next_suspect(const std::vector<FailedLink>& li
   }
   std::map<NodeId, std::set<NodeId>> neighbours;
   for (const FailedLink& link : links) {
-    neighbours[link.reporter].insert(link.peer);
+    if (link.is_confirmed || !link.has_stalled_peer) {
+      neighbours[link.reporter].insert(link.peer);
+    }
     neighbours[link.peer].insert(link.reporter);
   }
   const MemberRole preferred_role = reachable_counts[MemberRole::kInterfaceCard] > 1
@@ -109,7 +125,9 @@ std::optional<LinkSuspect> select_next_suspect(const std::vector<FailedLink>& li
       list_last_copy_holders(assignments, members, new_suspects);
   const std::set<std::string_view> suspected_hosts =
       list_hosts_with_link_suspects(members, new_suspects);
-  const std::set<std::string_view> required_hosts = list_required_hosts(assignments, members);
+  const std::set<std::string_view> sole_holder_hosts = list_sole_holder_hosts(assignments, members);
+  std::set<std::string_view> required_hosts = list_required_hosts(members);
+  required_hosts.insert(sole_holder_hosts.begin(), sole_holder_hosts.end());
   const auto is_required = [&](const Member& member) {
     return member.role == MemberRole::kServiceCard && reachable_counts[member.role] <= 2;
   };
@@ -120,6 +138,18 @@ std::optional<LinkSuspect> select_next_suspect(const std::vector<FailedLink>& li
           return members.find_member(node)->address.host != peer.address.host;
         })) {
       return false;
+    }
+    if (member.role == MemberRole::kInterfaceCard && reachable_counts[member.role] == 1 &&
+        required_hosts.contains(member.address.host) &&
+        !required_hosts.contains(peer.address.host)) {
+      return true;
+    }
+    const auto has_one_end = [&](const std::set<std::string_view>& hosts) {
+      return hosts.contains(member.address.host) != hosts.contains(peer.address.host);
+    };
+    if (has_one_end(sole_holder_hosts) && has_one_end(required_hosts) && !is_required(peer) &&
+        !has_third_service_host(members, member, peer)) {
+      return sole_holder_hosts.contains(member.address.host);
     }
     const auto get_side_rank = [&](const Member& card) {
       return std::pair(!required_hosts.contains(card.address.host),

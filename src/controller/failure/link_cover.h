@@ -15,6 +15,9 @@ struct FailedLink {
   bool is_confirmed = false;
   /// It has outlasted the repairs that do not depend on it.
   bool is_lasting = false;
+  /// `peer` answers probes late or not at all, so until the link is confirmed, it is no evidence
+  /// against `reporter`.
+  bool has_stalled_peer = false;
 };
 
 struct LinkSuspect {
@@ -30,7 +33,9 @@ struct LinkSuspect {
 /// A cut between two hosts must take cards from one side only, and leave two that reach each other.
 /// So of a link's ends, one that holds a last complete copy stays, unless both do and the link's
 /// failure is lasting. Otherwise one goes whose whole host the cluster can do without, and then one
-/// whose host has already lost cards to a cut.
+/// whose host has already lost cards to a cut. Two rules precede these. The only interface card
+/// stays if the cluster can do without the other host. Without a third service host, so does the
+/// only side that has all live copies of some partition.
 std::vector<LinkSuspect> select_link_suspects(std::vector<FailedLink> links,
                                               const MemberTable& members,
                                               const AssignmentTable& assignments);

@@ -320,7 +320,8 @@ void ReportVerifier::find_failed_links(const MemberTable& members, TimePoint now
           {nodes.first, nodes.second,
            !is_explained && link.answer_time &&
                link.last_report_time >= *link.answer_time + timeout,
-           now - link.first_report_time >= state_.get_settings().heartbeat_timeout});
+           now - link.first_report_time >= state_.get_settings().heartbeat_timeout,
+           has_stalled(nodes.second, now)});
     }
   }
   for (const LinkSuspect& suspect :

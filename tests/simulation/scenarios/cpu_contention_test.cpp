@@ -26,12 +26,14 @@ class CpuContentionTest : public LoadedScenario {
     return static_cast<double>(report.accepted_packet_count) / to_seconds(kDuration) / peak_rate_;
   }
 
-  void repeat_stalls(Process& member, Duration max_time_slice) {
-    const Duration duration = environment_.random.draw_duration({}, max_time_slice);
+  /// The member gets 1 / `process_count` of a CPU.
+  void repeat_stalls(Process& member, Duration max_time_slice, int process_count = 2) {
+    const Duration duration =
+        environment_.random.draw_duration({}, (process_count - 1) * max_time_slice);
     member.stall_process(duration);
     environment_.schedule_event(
         duration + environment_.random.draw_duration({}, max_time_slice),
-        [this, &member, max_time_slice] { repeat_stalls(member, max_time_slice); });
+        [=, this, &member] { repeat_stalls(member, max_time_slice, process_count); });
   }
 };
 
@@ -51,6 +53,37 @@ TEST_F(CpuContentionTest, cards_that_wait_long_for_a_cpu_are_not_suspected) {
     return get_suspected_ids().empty();
   });
   EXPECT_TRUE(has_no_suspicion);
+}
+
+// See journal/bug-several-processes-per-cpu.md.
+TEST_F(CpuContentionTest, cards_that_get_a_fifth_of_a_cpu_are_not_suspected) {
+  const bool has_no_suspicion = holds_for_seeds(4, [&] {
+    for (Process* member : start_load(LoadedCluster::make_config(3), 0.01).list_live_members()) {
+      repeat_stalls(*member, 150ms, 5);
+    }
+    environment_.run_for(kDuration);
+    return get_suspected_ids().empty();
+  });
+  EXPECT_KNOWN_ISSUE(EXPECT_TRUE(has_no_suspicion));
+}
+
+// See journal/bug-flood-on-congested-links-and-busy-cpus.md.
+TEST_F(CpuContentionTest, flood_on_congested_links_and_busy_cpus_fails_no_saved_packet) {
+  const bool has_no_failure = holds_for_seeds(6, [&] {
+    ClusterConfig config = LoadedCluster::make_config(3);
+    config.network.host_bytes_per_second = 5e5;
+    config.record_limits = {100'000'000};
+    loaded_.emplace(environment_, config, 300).set_packet_rate(15'000);
+    for (Process* member : loaded_->cluster.list_live_members()) {
+      repeat_stalls(*member, 100ms);
+    }
+    environment_.run_for(5s);
+    EXPECT_EQ(take_report().failed_saved_packet_count, 0);
+    loaded_->start_flood(30'000);
+    environment_.run_for(4s);
+    return take_report().failed_saved_packet_count == 0;
+  });
+  EXPECT_KNOWN_ISSUE(EXPECT_TRUE(has_no_failure));
 }
 
 /// The parameters are the host count, the fraction of the peak rate and the longest time slice.

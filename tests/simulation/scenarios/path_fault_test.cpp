@@ -12,11 +12,28 @@ class PathFaultTest : public LoadedScenario {
   /// Only the first `interface_card_count` hosts have an interface card.
   Cluster& start_cluster(std::uint32_t host_count, std::uint32_t cards_per_host,
                          std::uint32_t interface_card_count) {
+    return start_cluster(make_config(host_count, cards_per_host, interface_card_count));
+  }
+
+  static ClusterConfig make_config(std::uint32_t host_count, std::uint32_t cards_per_host,
+                                   std::uint32_t interface_card_count) {
     ClusterConfig config = LoadedCluster::make_config(host_count);
     config.service_card_count = host_count * cards_per_host;
     config.interface_card_count = interface_card_count;
-    loaded_.emplace(environment_, config, 300).set_packet_rate(10'000);
+    return config;
+  }
+
+  Cluster& start_cluster(const ClusterConfig& config, std::uint32_t connection_count = 300) {
+    loaded_.emplace(environment_, config, connection_count).set_packet_rate(10'000);
     return loaded_->cluster;
+  }
+
+  /// Returns the results of 2 s that start after `delay`, without those of `excluded_host`.
+  LoadReport measure_after(Duration delay, const std::string& excluded_host = {}) {
+    environment_.run_for(delay);
+    loaded_->take_report();
+    environment_.run_for(2s);
+    return take_report(excluded_host);
   }
 
   /// Cuts the path between the hosts of two cards.
@@ -78,10 +95,23 @@ class StalledCutTest : public PathFaultTest {
       environment_.run_for(400ms);
       card.resume_process();
     }
-    environment_.run_for(5s);
-    loaded_->take_report();
-    environment_.run_for(2s);
-    return take_report().failed_saved_packet_count == 0;
+    return measure_after(5s).failed_saved_packet_count == 0;
+  }
+
+  /// Cuts the only two hosts with service cards. Returns a card of the side that serves, within
+  /// 50 ms of the first suspicion of a service card.
+  Process& start_failover_of_cut(double packets_per_second) {
+    Cluster& cluster = start_cluster(3, 3, 3);
+    cluster.run_command(RemoveCardsCommand{{1, 4, 7}, ""});
+    loaded_->set_packet_rate(packets_per_second);
+    cut_hosts(2, 3);
+    const auto has_suspect = [&](CardId first_id) {
+      return is_suspected(first_id) || is_suspected(first_id + 3) || is_suspected(first_id + 6);
+    };
+    EXPECT_TRUE(environment_.run_until([&] { return has_suspect(2) || has_suspect(3); }, 3s));
+    Process& card = cluster.get_member(has_suspect(2) ? 3 : 2);
+    environment_.run_for(environment_.random.draw_duration({}, 50ms));
+    return card;
   }
 };
 
@@ -91,6 +121,66 @@ TEST_F(StalledCutTest, pause_during_a_cut_causes_no_lasting_outage) {
 
 TEST_F(StalledCutTest, two_pauses_during_a_cut_cause_no_lasting_outage) {
   EXPECT_TRUE(holds_for_seeds(4, [&] { return recovers_from_pauses(2); }));
+}
+
+TEST_F(StalledCutTest, pause_during_the_failover_of_a_cut_causes_no_lasting_outage) {
+  EXPECT_TRUE(holds_for_seeds(20, [&] {
+    Process& card = start_failover_of_cut(15);
+    card.pause_process();
+    environment_.run_for(environment_.random.draw_duration(1500ms, 2s));
+    card.resume_process();
+    return measure_after(4s).failed_saved_packet_count == 0;
+  }));
+}
+
+// See journal/bug-crash-during-a-cut.md.
+TEST_F(StalledCutTest, crash_during_the_failover_of_a_cut_causes_no_lasting_outage) {
+  const bool has_no_failure = holds_for_seeds(8, [&] {
+    start_failover_of_cut(300).crash_process(/*is_observed=*/true);
+    return measure_after(8s).failed_saved_packet_count == 0;
+  });
+  EXPECT_KNOWN_ISSUE(EXPECT_TRUE(has_no_failure));
+}
+
+/// Card 3 is on the host of the only interface card, and card 1 on the leader's.
+/// See journal/bug-cut-from-the-only-interface-host.md.
+using SoleInterfaceHostTest = PathFaultTest;
+
+TEST_F(SoleInterfaceHostTest, cut_from_an_embedded_client_fails_no_saved_packet) {
+  ClusterConfig config = make_config(3, 2, 1);
+  config.embedded_client_mask = 1;
+  const Cluster& cluster = start_cluster(config);
+  ASSERT_EQ(cluster.get_state().get_embedded_members().at(0).address.host,
+            cluster.get_member(2).address.host);
+  loaded_->set_packet_rate(300);
+  cut_hosts(2, 3);
+  const LoadReport report = measure_after(5s);
+  EXPECT_KNOWN_ISSUE(EXPECT_EQ(report.failed_saved_packet_count, 0));
+}
+
+TEST_F(SoleInterfaceHostTest, cut_from_the_leader_fails_no_saved_packet) {
+  const Cluster& cluster = start_cluster(3, 2, 1);
+  const std::string& leader_host = cluster.get_member(1).address.host;
+  ASSERT_EQ(cluster.get_process(cluster.get_state().get_leader()).address.host, leader_host);
+  loaded_->set_packet_rate(300);
+  cut_hosts(1, 3);
+  const LoadReport report = measure_after(5s, leader_host);
+  EXPECT_KNOWN_ISSUE(EXPECT_EQ(report.failed_saved_packet_count, 0));
+}
+
+// See journal/bug-card-add-over-a-narrow-path.md.
+TEST_F(PathFaultTest, addition_behind_a_narrow_path_fails_over_no_card) {
+  ClusterConfig config = make_config(3, 2, 1);
+  config.cpu_costs.record_scale = LoadedCluster::kScale;
+  Cluster& cluster = start_cluster(config, 4000);
+  loaded_->set_packet_rate(100);
+  cluster.get_member(2).host.paths[&cluster.get_member(1).host].bytes_per_second =
+      4e6 / 8 / LoadedCluster::kScale;
+  ASSERT_LE(measure_after(1s).max_saved_delay, 50ms);
+  ASSERT_THAT(get_suspected_ids(), testing::IsEmpty());
+  ASSERT_EQ(&cluster.add_member(MemberRole::kServiceCard).host, &cluster.get_member(1).host);
+  environment_.run_for(5s);
+  EXPECT_KNOWN_ISSUE(EXPECT_THAT(get_suspected_ids(), testing::IsEmpty()));
 }
 
 /// The parameter is the path's bytes per second.
@@ -132,6 +222,19 @@ TEST_P(NarrowPathTest, path_that_is_too_narrow_for_the_writes_fails_no_saved_pac
   check_saved_packets(1s);
   environment_.run_for(1s);
   EXPECT_EQ(check_saved_packets(50ms).failed_connection_count, 0);
+}
+
+TEST_P(NarrowPathTest, failover_ends_the_delays_and_refusals_while_the_path_stays_narrow) {
+  ClusterConfig config = make_config(3, 2, 1);
+  config.settings.slow_rejoin_delay = 20s;
+  start_cluster(config);
+  EXPECT_EQ(run_flood_on_narrow_path().failed_saved_packet_count, 0);
+  // The failover takes up to 1 s, and the congestion's refusals then up to 5 s.
+  environment_.run_for(2s);
+  check_saved_packets(50ms);
+  environment_.run_for(4s);
+  EXPECT_EQ(check_saved_packets(50ms).failed_connection_count, 0);
+  EXPECT_EQ(get_suspected_ids().size(), 2);
 }
 
 using TwoHostPathTest = NarrowPathTest;
