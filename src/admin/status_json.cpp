@@ -115,6 +115,7 @@ void to_json(json& output, const ClusterStatus& status) {
             {"store_available", status.is_store_available},
             {"store_problem", status.store_problem},
             {"connection_count", status.connection_count},
+            {"uncounted_partition_count", status.uncounted_partition_count},
             {"degraded_partition_count", status.degraded_partition_count},
             {"lost_partition_count", status.lost_partition_count},
             {"moving_partition_count", status.moving_partition_count},

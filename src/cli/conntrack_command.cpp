@@ -43,8 +43,17 @@ std::uint64_t count_verdicts(const json& card, const std::string& action,
   return total;
 }
 
-void print_statistics(const json& status, bool is_json) {
+/// Returns false if it has omitted a card, because its counters are unknown.
+bool print_statistics(const json& status, bool is_json) {
+  bool is_complete = true;
   for (const json& card : status.at("service_cards")) {
+    if (!card.at("fresh").get<bool>() && card.at("state") != "dead" &&
+        card.at("state") != "joining") {
+      fmt::print(stderr, "flowring conntrack: card {} did not answer, so its line is missing.\n",
+                 card.at("id").dump());
+      is_complete = false;
+      continue;
+    }
     const nlohmann::ordered_json counters = {
         {"cpu", card.at("id")},
         {"found", count_verdicts(card, "accept", "established")},
@@ -66,6 +75,7 @@ void print_statistics(const json& status, bool is_json) {
     }
     write_standard_output((is_json ? counters.dump() : line) + "\n");
   }
+  return is_complete;
 }
 
 /// Returns whether `count` is positive.
@@ -83,12 +93,10 @@ bool print_load_summary(const LoadCounts& counts) {
   return counts.rejected_count == 0 || !print_summary(counts.rejected_count, "entries", "rejected");
 }
 
-/// Returns false if the operation needs a matching record and found none, or has rejected one.
+/// Returns false if the operation needs a matching record and found none, has rejected one, or
+/// lacks a card's counters.
 bool run_operation(const ConntrackArguments& arguments, const Query& query,
                    std::uint8_t event_mask) {
-  const auto fetch_status = [&] {
-    return ClusterDirectory(query.directory).connect().get("/v1/status");
-  };
   const auto connect_client = [&] {
     const DevicePair& devices = arguments.devices;
     Client client(query.directory);
@@ -121,11 +129,11 @@ bool run_operation(const ConntrackArguments& arguments, const Query& query,
       fmt::print(stderr, "flowring conntrack: connection tracking table has been emptied.\n");
       break;
     case 'C':
-      write_standard_output(fetch_status().at("connection_count").dump() + "\n");
+      write_standard_output(fmt::format("{}\n", count_records(query.directory)));
       break;
     case 'S':
-      print_statistics(fetch_status(), query.format.is_json);
-      break;
+      return print_statistics(ClusterDirectory(query.directory).connect().get("/v1/status"),
+                              query.format.is_json);
     default:
       const EventCounts counts =
           follow_events(query, event_mask, arguments.buffer_bytes, install_stop_signal_handler());

@@ -102,12 +102,18 @@ void print_status(const json& status) {
   // During an upgrade, the controller can be of release 0.1.0.
   if (status.contains("health")) print_health(status.at("health"));
   const int total_count = status.value("rebalance_partition_count", 0);
+  const int uncounted_count = status.value("uncounted_partition_count", 0);
   fmt::print(
-      "ring version: {}{}\nconnections: {}\n"
+      "ring version: {}{}\nconnections: {}{}\n"
       "partitions: {} degraded, {} lost, {} moving{}, {} on one host\n",
       format_field(status, "ring_version"),
       status.value("rebalancing", false) ? " (rebalancing)" : "",
-      format_field(status, "connection_count"), format_field(status, "degraded_partition_count"),
+      format_field(status, "connection_count"),
+      uncounted_count == 0
+          ? ""
+          : fmt::format(" (incomplete: {} partitions have no reachable, complete owner)",
+                        uncounted_count),
+      format_field(status, "degraded_partition_count"),
       format_field(status, "lost_partition_count"), format_field(status, "moving_partition_count"),
       total_count == 0 ? "" : fmt::format(" of {}", total_count),
       format_field(status, "same_host_partition_count"));

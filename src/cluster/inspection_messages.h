@@ -89,6 +89,9 @@ struct ScanRequest {
   /// In `header.flags`: `range` is the position of `trace`. The reply shall have no records, and
   /// end with RecordDetails, without a rule, and PacketTrace.
   static constexpr std::uint8_t kTraceFlag = 2;
+  /// In `header.flags`: the reply shall have no records, and end with a std::uint64_t, the number
+  /// of records in the partitions that begin in its range. `filter` is ignored.
+  static constexpr std::uint8_t kCountFlag = 4;
 
   MessageHeader header{.type = MessageType::kScanRequest};
   PositionRange range{};

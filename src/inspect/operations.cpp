@@ -108,6 +108,20 @@ std::uint64_t list_records(const Query& query) {
                   });
 }
 
+std::uint64_t count_records(const std::filesystem::path& directory) {
+  ReaderEndpoint endpoint(directory);
+  ScanRequest request{.range = kWholeRing};
+  request.header.flags = ScanRequest::kCountFlag;
+  TableScan scan(request, endpoint.config.interface_cards, endpoint.transport);
+  endpoint.attach_reader(scan);
+  DutyCycle duty_cycle(endpoint.transport, scan);
+  while (!scan.is_finished()) {
+    duty_cycle.run_or_wait_until(TimePoint::max());
+    scan.clear_records();
+  }
+  return scan.get_counted_record_count();
+}
+
 std::uint64_t show_record_details(const Query& query) {
   ReaderEndpoint endpoint(query.directory);
   const FlowHash hash =

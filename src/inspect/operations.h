@@ -20,6 +20,9 @@ struct Query {
 
 // These return the number of matching records.
 std::uint64_t list_records(const Query& query);
+
+/// Returns the number of records in any state. Each partition counts once, from a complete owner.
+std::uint64_t count_records(const std::filesystem::path& directory);
 /// `query.filter` comes from parse_tuple_filter().
 std::uint64_t show_record_details(const Query& query);
 /// Prints each record, if `is_printed`, after its deletion is replicated.

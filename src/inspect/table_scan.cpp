@@ -55,6 +55,11 @@ void TableScan::handle_card_message(NodeId card, MessageType type, ByteReader re
 
   progress_timer_.record_progress();
   records_.insert(records_.end(), records.begin(), records.end());
+  if ((request_.header.flags & ScanRequest::kCountFlag) != 0) {
+    // A card of an earlier release ignores the flag, and sends the records.
+    const auto* count = reader.read_value<std::uint64_t>();
+    counted_record_count_ += count != nullptr ? *count : records.size();
+  }
   if (const auto* details = reader.read_value<RecordDetails>()) {
     details_ = *details;
   }

@@ -26,6 +26,8 @@ class TableScan final : public ClusterReader {
   const std::optional<RecordDetails>& get_details() const { return details_; }
   /// Set, as is get_details(), once a scan with ScanRequest::kTraceFlag has finished.
   const std::optional<PacketTrace>& get_trace() const { return trace_; }
+  /// The result of a finished scan with ScanRequest::kCountFlag.
+  std::uint64_t get_counted_record_count() const { return counted_record_count_; }
 
  private:
   struct Cursor {
@@ -49,6 +51,7 @@ class TableScan final : public ClusterReader {
   std::vector<RecordSummary> records_;
   std::optional<RecordDetails> details_;
   std::optional<PacketTrace> trace_;
+  std::uint64_t counted_record_count_ = 0;
 };
 
 }  // namespace flowring

@@ -150,6 +150,8 @@ struct ClusterStatus {
   /// See ChunkKeeper::has_lost_chunks().
   bool has_lost_policy_sets = false;
   std::uint64_t connection_count = 0;
+  /// Partitions without a reachable, complete owner. `connection_count` may lack their records.
+  std::uint32_t uncounted_partition_count = 0;
   std::uint32_t degraded_partition_count = 0;
   /// The degraded partitions without a complete copy on a reachable card.
   std::uint32_t unreachable_partition_count = 0;

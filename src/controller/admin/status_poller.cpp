@@ -133,6 +133,10 @@ ClusterStatus StatusPoller::make_status(TimePoint now) const {
         count_degraded_partitions(state.get_assignments(), known_members);
     status.is_rebalancing |= status.degraded_partition_count >
                              context_.rebalancer.get_summary().degraded_partition_count;
+    for (const auto& [range, assignment] : state.get_assignments().get_runs()) {
+      status.uncounted_partition_count +=
+          is_usable_copy(known_members, assignment.owner) ? 0 : range.end - range.begin;
+    }
     status.has_withheld_failover = count_reachable_service_cards(known_members.get_members()) <
                                    count_reachable_service_cards(state.get_members());
     status.missing_controllers = list_missing_controllers(context_);

@@ -45,6 +45,7 @@ void RecordScanner::answer_request(const QueuedRequest& queued, TimePoint now) {
   records_.clear();
   details_.reset();
   trace_.reset();
+  counted_record_count_.reset();
   const RingPosition end = scan_positions(queued.request, now);
   const auto next_id =
       static_cast<PartitionId>(end / kPositionsPerPartition % store_.get_partition_count());
@@ -55,7 +56,8 @@ void RecordScanner::answer_request(const QueuedRequest& queued, TimePoint now) {
   sink_.send_message(
       queued.reader, Channel::kData,
       {to_bytes(reply), std::as_bytes(std::span(records_)),
-       details_ ? to_bytes(*details_) : ByteSpan{}, trace_ ? to_bytes(*trace_) : ByteSpan{}});
+       details_ ? to_bytes(*details_) : ByteSpan{}, trace_ ? to_bytes(*trace_) : ByteSpan{},
+       counted_record_count_ ? to_bytes(*counted_record_count_) : ByteSpan{}});
 }
 
 const Partition* RecordScanner::find_owned_partition(RingPosition position) const {
@@ -83,6 +85,14 @@ RingPosition RecordScanner::scan_positions(const ScanRequest& request, TimePoint
     if ((request.header.flags & ScanRequest::kTraceFlag) != 0) {
       trace_packet(*partition, request.trace, now);
       return request.range.end;
+    }
+    if ((request.header.flags & ScanRequest::kCountFlag) != 0) {
+      const bool is_at_start = position % kPositionsPerPartition == 0;
+      counted_record_count_ = counted_record_count_.value_or(0) +
+                              (is_at_start ? partition->get_copy().counts.live_count : 0);
+      position = std::min(request.range.end, (partition->get_id() + 1) * kPositionsPerPartition);
+      entry_budget -= kPartitionCost;
+      continue;
     }
     const std::uint64_t entry_count = std::max(partition->get_copy().get_entry_count(), 1U);
     const RingPosition end =

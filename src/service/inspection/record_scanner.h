@@ -64,6 +64,7 @@ class RecordScanner final : public BackgroundTask {
   std::vector<RecordSummary> records_;
   std::optional<RecordDetails> details_;
   std::optional<PacketTrace> trace_;
+  std::optional<std::uint64_t> counted_record_count_;
 };
 
 }  // namespace flowring
