@@ -122,10 +122,10 @@ StoreResult StoreRunner::execute_request(const StoreRequest& request) {
     if (request.kind == StoreRequest::Kind::kAppend && request.version == 1) {
       throw StoreFormatError(fmt::format(
           "the metadata store is corrupt, and no running process has its log ({}): restore {} from "
-          "a backup, or delete it and load the policy and settings again",
+          "a backup, or delete it and load the policy and settings again{}",
           corruption_,
-          uses_sqlite() ? fs::weakly_canonical(get_sqlite_path(options_)).string()
-                        : "etcd's data"));
+          uses_sqlite() ? fs::weakly_canonical(get_sqlite_path(options_)).string() : "etcd's data",
+          uses_sqlite() ? "; in both cases, delete metadata.db-wal and metadata.db-shm" : ""));
     }
     if (uses_sqlite()) return make_corruption_result(request, corruption_);
   }

@@ -2,6 +2,7 @@
 #include <fmt/core.h>
 #include <sqlite3.h>
 
+#include <array>
 #include <filesystem>
 #include <mutex>
 
@@ -21,6 +22,8 @@ constexpr std::size_t kSnapshotChunkBytes = std::size_t{128} << 10U;
 constexpr int kFileGrowthBytes = 4 << 20;
 /// A disk with less space counts as full.
 constexpr std::uintmax_t kMinFreeBytes = 16 << 20;
+/// Of a write-ahead log.
+constexpr int kLogHeaderBytes = 32;
 
 constexpr const char* kVersion1Schema = R"(
   CREATE TABLE entries (log_index INTEGER PRIMARY KEY, bytes BLOB NOT NULL);
@@ -84,13 +87,14 @@ class SqliteStore final : public MetadataStore {
     sqlite3_file_control(database_.getHandle(), "main", SQLITE_FCNTL_SIZE_HINT, &min_file_size);
   }
 
-  // Closing deletes the write-ahead log, and a full disk would not return its blocks. Otherwise it
-  // must go, because it would corrupt a database file that is restored from a backup.
+  // Closing deletes the write-ahead log, and a full disk would not return its blocks. Its frames
+  // must go in any case, because they would corrupt a database file that is restored from a backup.
   ~SqliteStore() override {
     std::error_code error;
     int keeps_log =
         std::filesystem::space(database_.getFilename(), error).available < kMinFreeBytes ? 1 : 0;
     sqlite3_file_control(database_.getHandle(), "main", SQLITE_FCNTL_PERSIST_WAL, &keeps_log);
+    if (keeps_log != 0) invalidate_write_ahead_log();
   }
 
   AppendResult append_entry(LogIndex index, std::string_view bytes) override {
@@ -163,6 +167,29 @@ class SqliteStore final : public MetadataStore {
 
  private:
   using Blobs = std::initializer_list<std::string_view>;
+
+  /// Empties the write-ahead log but keeps its blocks: SQLite ignores a log without a valid header.
+  /// Does nothing unless this is the only connection, and the database file has every frame.
+  void invalidate_write_ahead_log() noexcept {
+    sqlite3* const handle = database_.getHandle();
+    sqlite3_busy_timeout(handle, 0);
+    // Any other connection's shared lock refuses this lock, which lasts until the close.
+    if (database_.tryExec("PRAGMA locking_mode = EXCLUSIVE; BEGIN IMMEDIATE; COMMIT") !=
+        SQLITE_OK) {
+      return;
+    }
+    // Unlike a passive checkpoint, this fails unless it has copied and synced all frames.
+    if (sqlite3_wal_checkpoint_v2(handle, "main", SQLITE_CHECKPOINT_FULL, nullptr, nullptr) !=
+        SQLITE_OK) {
+      return;
+    }
+    sqlite3_file* log = nullptr;
+    sqlite3_file_control(handle, "main", SQLITE_FCNTL_JOURNAL_POINTER, static_cast<void*>(&log));
+    if (log == nullptr || log->pMethods == nullptr) return;
+    constexpr std::array<char, kLogHeaderBytes> kEmptyHeader{};
+    log->pMethods->xWrite(log, kEmptyHeader.data(), kLogHeaderBytes, 0);
+    log->pMethods->xSync(log, SQLITE_SYNC_FULL);
+  }
 
   /// Returns the first column of the result.
   std::vector<std::string> run_statement(const std::string& text, Blobs parameters) {

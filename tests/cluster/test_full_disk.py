@@ -3,11 +3,11 @@
 import os
 import signal
 import subprocess
+import sys
 
 import pytest
 
 from cluster import Cluster, finish_traffic, is_process_running, wait_until
-from known_issue import check_promise, mark_known_issue
 
 
 @pytest.fixture
@@ -77,8 +77,6 @@ def test_controller_restarts_on_a_disk_that_another_program_keeps_full(small_dis
     cluster.run("settings", "set", "unconfirmed_quota_percent=21")
 
 
-@mark_known_issue("SQLite applies the kept write-ahead log to the restored file",
-                  is_deterministic=False)
 def test_backup_is_restored_after_a_stop_on_a_full_disk(small_disk_cluster):
     cluster = small_disk_cluster
 
@@ -93,6 +91,33 @@ def test_backup_is_restored_after_a_stop_on_a_full_disk(small_disk_cluster):
     fill_disk(cluster)
     cluster.run("down")
     run_script("rm filler && cp backup metadata.db")
-    cluster.run("up", "--capacity=100k", "--service-cards=3", "--interface-cards=1", check=False)
-    check_promise("unconfirmed_quota_percent=21" in cluster.run(
-        "settings", "show", check=False).stdout, "the cluster lacks the settings of the backup")
+    cluster.run("up", "--capacity=100k", "--service-cards=3", "--interface-cards=1")
+    assert cluster.run_json("settings", "show")["unconfirmed_quota_percent"] == 21
+
+
+@pytest.mark.parametrize("has_reader", [False, True])
+def test_last_commits_survive_stops_on_a_full_disk(small_disk_cluster, has_reader):
+    cluster = small_disk_cluster
+    cluster.run_up()
+    fill_disk(cluster)
+    # The reader's snapshot keeps the later frames out of the database file.
+    script = ("import os, sqlite3, sys; c = sqlite3.connect(sys.argv[1]); c.execute('BEGIN'); "
+              "c.execute('SELECT * FROM bounds').fetchall(); print(flush=True); sys.stdin.read(); "
+              "os._exit(0)")
+    command = [*cluster.command_prefix, sys.executable, "-c", script,
+               cluster.directory / "metadata.db"]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as reader:
+        assert reader.stdout.readline()
+        if not has_reader:
+            reader.communicate()
+        cluster.run("settings", "set", "unconfirmed_quota_percent=21")
+        cluster.run("down")
+    subprocess.run([*cluster.command_prefix, "rm", cluster.directory / "filler"], check=True)
+    cluster.run_up()
+    assert cluster.run_json("settings", "show")["unconfirmed_quota_percent"] == 21
+    # The reused log must be valid after a crash.
+    cluster.run("settings", "set", "unconfirmed_quota_percent=22")
+    os.kill(cluster.get_leader()["pid"], signal.SIGKILL)
+    cluster.run("down", "--no-wait")
+    cluster.run_up()
+    assert cluster.run_json("settings", "show")["unconfirmed_quota_percent"] == 22
