@@ -33,5 +33,17 @@ the IPv4 tables shrank too late. With 40% while memory is wasted, the first case
 
 **Cost.** Up to 40% of a core while the mix changes. A host is refused a capacity that it could have held with a constant mix, above all with only IPv4. Hosts with under about 4 GB per service card get a lower default capacity.
 
-**Open: small cards.** An independent test of the compaction measured three cards at `--capacity 2M`. They took 118 to 132 bytes per record of the limit, and 153 to 165 with one card down; at 8M, 91 and 115.
-The probable cause is the spare slots of many small tables. No fix was tried. `memory_check_covers_small_cards_after_a_failover` is expected to fail.
+**Small cards.** An independent test of the compaction measured three cards at `--capacity 2M`. They took 118 to 132 bytes per record of the limit, and 153 to 165 with one card down; at 8M, 91 and 115.
+The check had no term for what does not grow with the limit: the spare slots of up to 131,072 small tables, the result log and the heap reserves.
+The cells are the largest card's anonymous memory in MB, with 15% IPv4 and then IPv6 at 98% of the capacity, from one run each. All but the 2M case on three cards have device paths.
+
+| Cards, capacity | 3, 15k | 3, 100k | 3, 300k | 3, 1M | 3, 2M | 4, 4M | 8, 2M |
+|---|---|---|---|---|---|---|---|
+| One card down | 45 | 90 | 148 | 278 | 405 | 445 | 143 |
+| Old check | 18 | 32 | 63 | 171 | 325 | 428 | 105 |
+| New check | 64 | 159 | 190 | 298 | 453 | 522 | 161 |
+
+**Fix.** The check adds the full result log, the heap reserves, and up to 100 MB for a card's share of the partitions. It is still a measurement, not a proven bound
+(`memory_check_covers_small_cards_after_a_failover`, `memory_check_covers_the_measured_cards`).
+
+**Cost.** The default 4 + 2 cards need up to 0.5 GB more, 48 + 12 at `--capacity 350M` 114 GB instead of 109, and 1,000 cards 27 GB more. Small cards still exceed the manual's 48 and 84 bytes per record.

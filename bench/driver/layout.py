@@ -9,7 +9,10 @@ REFERENCE_CORE_COUNT = 32
 # The chassis's interface cards start on six cores, and its generator has five.
 CHASSIS_INGRESS_CORE_COUNT = 11
 # With N service cards, `flowring up` requires up to N / (N - 1) times as much.
-BYTES_PER_CONNECTION = 312
+BYTES_PER_CONNECTION = 320
+# It also requires up to these, whatever the capacity.
+BYTES_PER_CARD = 70e6
+BYTES_PER_HOST = 300e6
 
 
 @dataclass(frozen=True)
@@ -26,7 +29,8 @@ class Layout:
     @property
     def required_memory_bytes(self) -> float:
         return (self.capacity * BYTES_PER_CONNECTION * self.service_card_count
-                / (self.service_card_count - 1))
+                / (self.service_card_count - 1)
+                + self.card_count * BYTES_PER_CARD + BYTES_PER_HOST)
 
     def scale_by(self, factor: float) -> "Layout":
         return Layout(

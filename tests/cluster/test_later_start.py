@@ -81,9 +81,9 @@ def test_join_raises_the_timeouts_with_the_election_allowance(start_cluster, cre
 
 
 def test_card_add_counts_the_unallocated_tables_of_other_cards(create_cluster, tmp_path):
-    """The first four cards may grow to 0.96 GB, and each further one to 0.24 GB."""
+    """The first cards may grow to 1.48 GB, and with a further one to 1.73 GB."""
     path = tmp_path / "meminfo"
-    path.write_text("MemAvailable: 1100000 kB\n")
+    path.write_text("MemAvailable: 1550000 kB\n")
     script = 'mount --bind "$0" /proc/meminfo && exec "$@"'
     prefix = ("unshare", "--map-root-user", "--mount", "sh", "-c", script, path)
     if subprocess.run([*prefix, "true"], check=False).returncode != 0:
@@ -91,7 +91,7 @@ def test_card_add_counts_the_unallocated_tables_of_other_cards(create_cluster, t
     cluster = create_cluster()
     cluster.run_up("--capacity=2200k")
     assert "too little memory" in Cluster(cluster.directory, prefix).run_failing("card", "add")
-    path.write_text("MemAvailable: 1400000 kB\n")
+    path.write_text("MemAvailable: 1850000 kB\n")
     Cluster(cluster.directory, prefix).run("card", "add")
 
 

@@ -6,7 +6,9 @@
 #include <cmath>
 #include <stdexcept>
 
+#include "base/heap_reserve.h"
 #include "cluster/member.h"
+#include "conntrack/result_log_size.h"
 
 namespace flowring {
 namespace {
@@ -15,6 +17,10 @@ namespace {
 /// and the reserve for a failover. See journal/bug-memory-check-too-low.md.
 constexpr double kBytesPerRecordCopy = 135;
 constexpr double kBytesPerEmptyCard = 16e6;
+/// The spare slots of small tables, on a card with a copy of every partition.
+constexpr double kMaxTableOverheadBytes = 100e6;
+/// A card with fewer records than partitions leaves most of those tables unallocated.
+constexpr double kMaxTableOverheadBytesPerRecord = 1000;
 constexpr std::uint64_t kDefaultCapacityPerCard = 2'500'000;
 
 constexpr std::uint32_t kLargeMachineCoreCount = 16;
@@ -39,6 +45,19 @@ std::uint32_t choose_network_timeout_ms(Duration min_round_trip) {
     if (min_round_trip <= limit) return timeout_ms;
   }
   return 1000;
+}
+
+/// Returns what each of `card_count` service cards may take beyond kBytesPerEmptyCard.
+double compute_service_card_bytes(std::uint32_t card_count, std::uint64_t record_limit) {
+  // With one card down. The cards of other hosts would only lower it.
+  const double partition_fraction = 2.0 / (std::max(card_count, 3U) - 1);
+  const auto record_count = static_cast<double>(record_limit);
+  // From 5% of its limit on, a card sizes its tables for all of it.
+  return record_count * kBytesPerRecordCopy +
+         std::min(partition_fraction * kMaxTableOverheadBytes,
+                  record_count * kMaxTableOverheadBytesPerRecord) +
+         static_cast<double>(compute_max_result_count(record_limit) * kBytesPerLoggedResult) +
+         static_cast<double>(kMaxHeapReserveSize) / 4;
 }
 
 }  // namespace
@@ -67,10 +86,11 @@ std::uint64_t scale_record_limit(std::uint64_t record_limit, double weight) {
 }
 
 void check_memory(const Machine& machine, CardCounts counts, std::uint64_t record_limit) {
-  // From 5% of its limit on, a card sizes its tables for all of it.
   const double record_count = static_cast<double>(record_limit) * counts.service;
   const double required_bytes =
-      record_count * kBytesPerRecordCopy + counts.get_total() * kBytesPerEmptyCard;
+      counts.service * compute_service_card_bytes(counts.service, record_limit) +
+      counts.interface * static_cast<double>(kMaxHeapReserveSize) +
+      counts.get_total() * kBytesPerEmptyCard;
   const auto available_bytes = static_cast<double>(machine.available_memory_bytes);
   if (required_bytes > available_bytes) {
     throw std::runtime_error(fmt::format(

@@ -19,7 +19,7 @@ struct CardCounts {
 
 CardCounts choose_card_counts(const Machine& machine);
 
-/// Returns a capacity, per local service card, that needs at most a quarter of the memory.
+/// Returns a capacity, per local service card, whose records need at most a quarter of the memory.
 std::uint64_t choose_capacity_per_card(const Machine& machine, CardCounts counts);
 
 /// Returns the record limit with which `service_card_count` cards hold `capacity` connections

@@ -1,5 +1,7 @@
 #include "service/partition/partition_store.h"
 
+#include "conntrack/result_log_size.h"
+
 namespace flowring {
 namespace {
 
@@ -15,11 +17,6 @@ std::pmr::memory_resource& select_index_memory(const TableContext& context) {
   constexpr std::uint64_t kMinRecordLimit = 8'000'000;
   return context.get_entry_limit() >= kMinRecordLimit ? context.get_memory()
                                                       : *std::pmr::new_delete_resource();
-}
-
-/// A result takes about 29 bytes. The log grows only with the rate of writes.
-std::size_t compute_max_result_count(std::uint64_t record_limit) {
-  return std::clamp<std::size_t>(record_limit / 8, 1U << 19U, 1U << 23U);
 }
 
 }  // namespace

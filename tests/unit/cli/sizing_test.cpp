@@ -7,8 +7,6 @@
 #include "base/text_file.h"
 #include "cli/launcher/cpu_layout.h"
 
-#include "support/known_issue.h"
-
 namespace flowring {
 namespace {
 
@@ -48,9 +46,39 @@ TEST(SizingTest, memory_check_covers_the_tables_of_every_card_after_a_change_of_
 TEST(SizingTest, memory_check_covers_small_cards_after_a_failover) {
   // Each of the two remaining cards took 165 bytes per record of its limit.
   const std::uint64_t record_limit = compute_record_limit(2'000'000, 3);
-  EXPECT_KNOWN_ISSUE(
-      EXPECT_THROW(check_memory(make_machine(32, 165 * record_limit - 1), {1, 0}, record_limit),
-                   std::runtime_error));
+  EXPECT_THROW(check_memory(make_machine(32, 165 * record_limit - 1), {1, 0}, record_limit),
+               std::runtime_error);
+}
+
+TEST(SizingTest, memory_check_covers_the_measured_cards) {
+  // The largest card after a failover, with device paths and a change from IPv4 to IPv6.
+  for (const auto& [card_count, capacity, card_bytes] :
+       {std::tuple<std::uint32_t, std::uint64_t, std::uint64_t>{3, 15'000, 45'000'000},
+        {3, 100'000, 90'000'000},
+        {3, 300'000, 148'000'000},
+        {3, 1'000'000, 278'000'000},
+        {4, 4'000'000, 445'000'000},
+        {8, 2'000'000, 143'000'000}}) {
+    EXPECT_THROW(check_memory(make_machine(32, card_count * card_bytes), {card_count, 0},
+                              compute_record_limit(capacity, card_count)),
+                 std::runtime_error)
+        << "capacity=" << capacity;
+  }
+}
+
+TEST(SizingTest, memory_check_accepts_the_defaults_and_the_examples_on_small_machines) {
+  for (const std::uint32_t core_count : {2, 8, 64}) {
+    const Machine machine = make_machine(core_count, core_count * std::uint64_t{500'000'000});
+    const CardCounts counts = choose_card_counts(machine);
+    // The default capacity, and that of scripts/demo.sh.
+    for (const std::uint64_t capacity : {counts.service * choose_capacity_per_card(machine, counts),
+                                         core_count * std::uint64_t{150'000}}) {
+      EXPECT_NO_THROW(
+          check_memory(machine, counts, compute_record_limit(capacity, counts.service)));
+    }
+  }
+  EXPECT_NO_THROW(
+      check_memory(make_machine(4, 3'000'000'000), {4, 2}, compute_record_limit(5'000'000, 4)));
 }
 
 TEST(SizingTest, tables_of_the_default_capacity_fit_in_a_quarter_of_the_memory) {
@@ -58,7 +86,8 @@ TEST(SizingTest, tables_of_the_default_capacity_fit_in_a_quarter_of_the_memory) 
     const CardCounts counts{card_count, 0};
     const std::uint64_t capacity =
         card_count * choose_capacity_per_card(make_machine(32, 4'000'000'000), counts);
-    const std::uint64_t process_bytes = card_count * std::uint64_t{17'000'000};
+    // The processes with their heap reserves and result logs, and the spare slots of small tables.
+    const std::uint64_t process_bytes = card_count * std::uint64_t{45'000'000} + 270'000'000;
     EXPECT_NO_THROW(check_memory(make_machine(32, 1'005'000'000 + process_bytes), counts,
                                  compute_record_limit(capacity, card_count)));
   }
