@@ -8,6 +8,6 @@
 
 **Fix.** Once the cards are members and `status` shows a rebalance, that timeout is a warning. At first any leader sufficed, and an independent test showed [a `join` that succeeded with only suspected cards](bug-join-succeeds-although-its-cards-are-suspected.md).
 
-**Test.** `test_join_succeeds_if_only_the_rebalance_outlasts_its_timeout`.
+**Tests.** `test_join_succeeds_if_only_the_rebalance_outlasts_its_timeout` and `test_join_fails_if_its_cards_reach_only_the_controller`.
 
 **Cost.** `up` and `join` can return before the rebalance has ended.

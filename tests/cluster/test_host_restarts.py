@@ -389,3 +389,18 @@ def test_isolated_host_with_an_empty_disk_serves_no_empty_table(deployment):
         command.communicate()
         check_promise(command.returncode != 0 or count_connections(host) == 1,
                       "the host serves a table without the saved connection")
+
+
+@pytest.mark.parametrize("deployment", ["sqlite"], indirect=True)
+def test_join_fails_if_its_cards_reach_only_the_controller(deployment):
+    first_host, second_host, third_host = deployment.hosts
+    second_host.service_card_count = 6
+    first_host.service_card_count = 0
+    start_units([first_host, second_host])
+    with deployment.network.drop_packets(
+            [f"iifname eth0 ip saddr {second_host.ip_address} ip daddr {third_host.ip_address}",
+             f"iifname eth0 ip saddr {third_host.ip_address} ip daddr {second_host.ip_address}"]):
+        command = third_host.start_unit(timeout_s=10)
+        errors = command.communicate()[1]
+    assert command.returncode == 1, errors
+    assert "waiting until rebalancing has ended" in errors

@@ -24,12 +24,12 @@ class UnitHost(Cluster):
         self.start_arguments = []
         self.service_card_count = 2
 
-    def start_unit(self, *arguments):
+    def start_unit(self, *arguments, timeout_s=90):
         return self.start(
             *self.start_arguments, f"--host={self.name}", f"--address={self.ip_address}",
             f"--key-file={self.directory.parent / 'cluster.key'}", "--service-cpus=none",
-            f"--service-cards={self.service_card_count}", "--interface-cards=1", "--timeout=90",
-            *arguments)
+            f"--service-cards={self.service_card_count}", "--interface-cards=1",
+            f"--timeout={timeout_s}", *arguments)
 
     def cut_power(self):
         """No process observes the exit of another."""
