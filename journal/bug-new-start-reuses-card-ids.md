@@ -11,8 +11,6 @@ A controller that has recorded its start, but cannot read the log yet, allocates
 
 **Tests.** `test_repeated_up_allocates_no_id_of_a_waiting_host` and `test_crashed_cards_get_new_ids_in_a_new_start`.
 
-**Cost.** `restart --crashed` also starts a card that another host had removed in the earlier start, if its id has been reused since. The log no longer tells that from a crash.
-
 **Failed attempt.** At first, the supervisor started the cards with their old ids while `restart --crashed` waited for the controller. The command then stopped two serving cards, and partitions were lost.
 It now suspends the supervisor's card restarts, and stops no running card (`test_restart_of_crashed_cards_runs_beside_up_and_join`).
 An independent test then interrupted the command, and the supervisor used the old ids. It now renumbers too while the controller waits (`test_supervisor_gives_new_ids_after_an_interrupted_restart`).
@@ -26,5 +24,10 @@ and cards that do not fit below those get allocated ones (`test_repeated_up_with
 a killed `restart --crashed` had the same result. The supervisor now renumbers then too, except for the cards whose removal it has seen
 (`test_supervisor_renumbers_only_the_unremoved_cards_of_an_earlier_start`, `test_supervisor_finishes_a_killed_restart_after_the_new_start`).
 
-**Open.** An independent test showed that removed cards return if the supervisor restarts after their ids were reused (`test_removed_cards_stay_stopped_after_a_new_start_and_a_supervisor_crash` is expected to fail).
-It also showed that a controller peer which was cut off during a start with another card count keeps its old id, and can lock the first host out at its next reboot. That has no test.
+**Removed cards returned,** as an independent test showed, if their supervisor restarted after their ids were reused, or if their host was cut off during the removal. The log forgot a removed id when any card took it.
+It now also keeps the id with its host, until that host uses the id again (`test_removed_cards_stay_stopped_after_a_new_start_and_a_supervisor_crash`, `test_cards_that_were_removed_during_a_cut_stay_stopped_after_a_new_start`).
+A marker file would have covered only the first case. Each removed card adds its host's name to the snapshot. A removal that only an earlier release's snapshot or another store has is not in that list.
+
+**A controller peer kept its old id** if it was cut off during a start with another card count, as the same test showed. It could then take the place of the first host's controller, whose next `up` timed out.
+Only cards were renumbered after a missed start. The supervisor and `restart --crashed` now also give the controller its id of that start (`test_returning_peer_gets_the_controller_id_of_the_new_start`).
+That costs a peer's supervisor up to one call of `/v1/leader` per controller and second. With `--no-restart`, run `restart --crashed` on the peer.

@@ -107,10 +107,15 @@ json get_members(AdminBackend& backend, const HttpRequest& request) {
 }
 
 json get_membership(AdminBackend& backend, const HttpRequest& /*request*/) {
-  const auto [members, removed_ids] = read_state(backend, [](const ClusterState& state) {
-    return std::pair(state.get_members(), state.get_removed_card_ids());
+  const auto [members, removed_ids,
+              removed_cards] = read_state(backend, [](const ClusterState& state) {
+    return std::tuple(state.get_members(), state.get_removed_card_ids(), state.get_removed_cards());
   });
-  return {{"members", members}, {"removed_ids", removed_ids}};
+  json cards = json::array();
+  for (const RemovedCard& card : removed_cards) {
+    cards.push_back({{"id", card.card_id}, {"host", card.host}});
+  }
+  return {{"members", members}, {"removed_ids", removed_ids}, {"removed_cards", cards}};
 }
 
 json read_settings(AdminBackend& backend) {

@@ -85,6 +85,7 @@ StateChange ClusterState::apply_entry(std::string_view entry_bytes,
     check_member_update(member, members_);
     if (find_member(member.node_id) == nullptr) {
       removed_card_ids_.erase(member.card_id);
+      removed_cards_.erase({member.card_id, member.address.host});
     }
     store_member(std::move(member));
   }
@@ -100,6 +101,7 @@ StateChange ClusterState::apply_entry(std::string_view entry_bytes,
     const Member* member = find_member(node);
     if (member != nullptr && member->is_leaving && find_card(member->card_id) == member) {
       removed_card_ids_.insert(member->card_id);
+      removed_cards_.insert({member->card_id, member->address.host});
     }
   }
   members_.remove_members(

@@ -48,6 +48,14 @@ struct EarlierStart {
   std::vector<NodeId> presumed_exits;
 };
 
+/// A card that an operator removed. Its host may still have its files.
+struct RemovedCard {
+  CardId card_id = 0;
+  std::string host;
+
+  auto operator<=>(const RemovedCard&) const = default;  // NOLINT(modernize-use-nullptr)
+};
+
 /// What one log entry or snapshot changed.
 struct StateChange {
   /// The ranges may overlap, and may include unchanged partitions.
@@ -109,6 +117,8 @@ class ClusterState {
   bool is_reachable(NodeId node_id) const { return members_.is_reachable(node_id); }
   /// The ids whose last incarnation an operator removed, also before the latest cluster start.
   const std::set<CardId>& get_removed_card_ids() const { return removed_card_ids_; }
+  /// Unlike get_removed_card_ids(), keeps a card whose id another host has reused.
+  const std::set<RemovedCard>& get_removed_cards() const { return removed_cards_; }
   /// The controller that committed the last entry.
   NodeId get_leader() const { return leader_; }
 
@@ -161,6 +171,7 @@ class ClusterState {
   CardId highest_card_id_ = 0;
   CommandHistory command_history_;
   std::set<CardId> removed_card_ids_;
+  std::set<RemovedCard> removed_cards_;
   std::vector<Token> tokens_;
   std::uint64_t ring_input_hash_ = 0;
   Settings settings_;

@@ -210,6 +210,11 @@ std::string ClusterState::serialize_snapshot() const {
   for (const CommandRecord& record : command_history_.get_records()) {
     *prefix.add_commands() = encode_command_record(record);
   }
+  for (const RemovedCard& card : removed_cards_) {
+    proto::RemovedCard& message = *prefix.add_removed_cards();
+    message.set_card_id(card.card_id);
+    message.set_host(card.host);
+  }
   std::string bytes = prefix.SerializeAsString();
   snapshot.AppendToString(&bytes);
   return bytes;
@@ -247,6 +252,9 @@ StateChange ClusterState::apply_snapshot(std::string_view snapshot_bytes,
   }
   state.removed_card_ids_.insert(snapshot.removed_card_ids().begin(),
                                  snapshot.removed_card_ids().end());
+  for (const proto::RemovedCard& message : snapshot.removed_cards()) {
+    state.removed_cards_.insert({message.card_id(), message.host()});
+  }
   state.tokens_ = decode_ring_change(snapshot.ring(), {});
   state.ring_input_hash_ = snapshot.ring().input_hash();
   state.settings_ = decode_settings(snapshot.settings());

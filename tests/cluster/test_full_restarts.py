@@ -453,8 +453,6 @@ def test_store_does_not_change_beside_running_peers(deployment):
     assert "still running" in host.start_unit("--metadata-store=sqlite").communicate()[1]
 
 
-@mark_known_issue("only the supervisor's memory has a removal whose id a later start reuses",
-                  is_deterministic=False)
 def test_removed_cards_stay_stopped_after_a_new_start_and_a_supervisor_crash(deployment):
     start_without_total_card_count(deployment)
     first_host, *other_hosts = deployment.hosts
@@ -468,4 +466,51 @@ def test_removed_cards_stay_stopped_after_a_new_start_and_a_supervisor_crash(dep
         start_units([other_host])
     os.kill(old_host.get_pids()["supervisor"], signal.SIGKILL)
     time.sleep(8)
-    check_promise(sum(count_cards_by_host(deployment)) == 8, "the removed cards have returned")
+    assert sum(count_cards_by_host(deployment)) == 8
+    old_host.run("restart", "--crashed")
+    assert sum(count_cards_by_host(deployment)) == 8
+
+
+def test_cards_that_were_removed_during_a_cut_stay_stopped_after_a_new_start(deployment):
+    start_without_total_card_count(deployment)
+    first_host, *other_hosts = deployment.hosts
+    other_host, cut_host = sorted(other_hosts, key=lambda host: "service-card-6" in host.get_pids())
+    with deployment.isolate_host(cut_host):
+        wait_until(lambda: sum(count_cards_by_host(deployment)) == 8)
+        first_host.run("card", "remove", "--force", "--host", cut_host.name)
+        other_host.run("down", "--no-wait")
+        first_host.run("down", "--no-wait")
+        start_units([first_host])
+        start_units([other_host])
+    pid = cut_host.get_pids()["service-card-6"]
+    wait_until(lambda: not is_process_running(pid))
+    time.sleep(5)  # The supervisor examines a card a second after its exit.
+    assert sum(count_cards_by_host(deployment)) == 8
+
+
+@pytest.mark.parametrize("fault", ["cut", "power_loss"])
+@pytest.mark.parametrize("deployment", ["etcd"], indirect=True)
+def test_returning_peer_gets_the_controller_id_of_the_new_start(deployment, fault):
+    start_without_total_card_count(deployment)
+    first_host, second_host, third_host = deployment.hosts
+    with deployment.isolate_host(third_host):
+        wait_until(lambda: sum(count_cards_by_host(deployment)) == 8)
+        if fault == "power_loss":
+            third_host.cut_power()
+        first_host.run("down", "--no-wait")
+        second_host.run("down", "--no-wait")
+        first_host.service_card_count += 2  # Its controller gets the third host's id.
+        start_units([first_host, second_host])
+    if fault == "power_loss":
+        third_host.run("restart", "--crashed")
+
+    def list_controllers():
+        return [(member["id"], member["host"], member["state"])
+                for member in second_host.get_status()["controllers"]]
+
+    controllers = [(7 + index, host.name, "active") for index, host in enumerate(deployment.hosts)]
+    wait_until(lambda: list_controllers() == controllers, timeout_s=30)
+    wait_until_rejoined(deployment)
+    first_host.cut_power()
+    start_units([first_host])
+    wait_until(lambda: list_controllers() == controllers)

@@ -418,6 +418,7 @@ std::size_t renumber_cards_of_earlier_start(const ClusterDirectory& directory,
     used_ids.insert(daemon.id);
   }
   std::erase_if(crashed_cards, [&](const DaemonConfig& card) {
+    if (has_removal_record(membership, card)) return true;
     const json member = find_member(membership.at("members"), card.id);
     if (member.empty()) return is_card_removed(membership, card);
     return member.at("host") == card.address.host &&
@@ -452,6 +453,7 @@ std::size_t renumber_cards_of_earlier_start(const ClusterDirectory& directory,
 std::size_t restart_crashed_processes(const ClusterDirectory& directory) {
   AdminClient client = directory.connect();
   const HostState state = load_compatible_host_state(directory);
+  renumber_controller_of_earlier_start(directory, state);
   Launch launch(directory, state);
   launch.commit();
   std::size_t restarted_count = 0;

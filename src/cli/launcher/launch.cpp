@@ -434,7 +434,16 @@ json find_member(const json& members, CardId id) {
   return member != members.rend() ? *member : json::object();
 }
 
+bool has_removal_record(const json& membership, const DaemonConfig& card) {
+  // A controller of an earlier release has no such list.
+  return membership.contains("removed_cards") &&
+         std::ranges::any_of(membership.at("removed_cards"), [&](const json& removed) {
+           return removed.at("id") == card.id && removed.at("host") == card.address.host;
+         });
+}
+
 bool is_card_removed(const json& membership, const DaemonConfig& card) {
+  if (has_removal_record(membership, card)) return true;
   const json member = find_member(membership.at("members"), card.id);
   if (member.empty()) return membership.at("removed_ids").get<std::set<CardId>>().contains(card.id);
   // A later start of the cluster may have given the id to another card. The operator may have

@@ -111,6 +111,10 @@ class Launch {
 /// Returns the newest incarnation of card `id` in `members` (/v1/members), or an empty object.
 nlohmann::json find_member(const nlohmann::json& members, CardId id);
 
+/// Returns whether an operator has removed `card`, even if a later start has given its id to
+/// another host. `membership` is /v1/membership.
+bool has_removal_record(const nlohmann::json& membership, const DaemonConfig& card);
+
 /// A card that another host's command removed has exited, but still has its files. `membership` is
 /// /v1/membership.
 bool is_card_removed(const nlohmann::json& membership, const DaemonConfig& card);

@@ -218,4 +218,35 @@ void poll_start_conflict(const ClusterDirectory& directory, const HostState& sta
   apply_start_outcome(directory, state, report, launch);
 }
 
+std::uint64_t renumber_controller_of_earlier_start(const ClusterDirectory& directory,
+                                                   const HostState& state,
+                                                   std::uint64_t checked_generation) {
+  checked_generation = std::max(checked_generation, state.start_generation);
+  // Every start is that of the first host.
+  if (state.controllers.front().ip_address == state.address.ip_address ||
+      !has_controller(directory)) {
+    return checked_generation;
+  }
+  const ClusterKey key = load_cluster_key(directory.get_key_path());
+  for (const NodeAddress& controller : state.controllers) {
+    try {
+      AdminClient client({controller}, key);
+      const json reply = client.call_any_controller("/v1/leader", {}, std::chrono::seconds(1));
+      if (!reply.at("leader").get<bool>() || reply.at("start_phase") != "started") continue;
+      if (reply.at("start_generation") <= checked_generation) break;
+      const json members = client.call_any_controller("/v1/members", {}, std::chrono::seconds(1));
+      const FileDescriptor lock = directory.acquire_lock();
+      if (directory.load_host_state().start_generation != state.start_generation) break;
+      Launch launch(directory, state, kSupervisorTimeoutSeconds);
+      launch.commit();
+      restore_controller_ids(directory, state, members, launch);
+      directory.sync_directories();
+      return reply.at("start_generation");
+    } catch (const HttpError&) {
+      // Another controller may lead.
+    }
+  }
+  return checked_generation;
+}
+
 }  // namespace flowring

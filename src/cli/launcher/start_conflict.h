@@ -15,4 +15,11 @@ void wait_for_final_ids(const ClusterDirectory& directory, const HostState& stat
 /// ends an empty cluster that this host has started beside an earlier one.
 void poll_start_conflict(const ClusterDirectory& directory, const HostState& state);
 
+/// The controllers' ids follow the first host's cards, so a start that a controller peer has missed
+/// may have changed them. Gives this host's controller its id of a start after both `state` and
+/// `checked_generation`, if there is one. Returns the next call's `checked_generation`.
+std::uint64_t renumber_controller_of_earlier_start(const ClusterDirectory& directory,
+                                                   const HostState& state,
+                                                   std::uint64_t checked_generation = 0);
+
 }  // namespace flowring

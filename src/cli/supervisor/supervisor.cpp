@@ -38,8 +38,9 @@ bool is_card(const std::string& process_name) {
          has_role(process_name, MemberRole::kInterfaceCard);
 }
 
-/// As is_card_removed(), but false if another card has the id.
+/// As is_card_removed(), but false if another card has merely taken the id.
 bool has_left(const nlohmann::json& membership, const DaemonConfig& card) {
+  if (has_removal_record(membership, card)) return true;
   const nlohmann::json member = find_member(membership.at("members"), card.id);
   return is_card_removed(membership, card) &&
          (member.empty() || (member.at("host") == card.address.host &&
@@ -71,7 +72,7 @@ class Supervisor {
     TimePoint start_time;
     TimePoint restart_time = TimePoint::max();
     RestartBackoff backoff;
-    /// The log has shown the card's removal. It forgets that when a later start reuses the id.
+    /// The log has shown the card's removal. A later start forgets an unfinished one.
     bool was_removed = false;
     std::jthread watchdog;
   };
@@ -235,10 +236,14 @@ void run_supervisor(const ClusterDirectory& directory, const std::string& own_na
   std::ignore = directory.acquire_lock();
   // On its own thread, because it may wait for a controller that needs a restart.
   const std::jthread refresher([&](const std::stop_token& stop_token) {
+    std::uint64_t checked_generation = 0;
     while (own_name == kSupervisorProcessName && !stop_token.stop_requested()) {
       refresh_client_config(directory);
       try {
-        poll_start_conflict(directory, directory.load_host_state());
+        const HostState state = directory.load_host_state();
+        poll_start_conflict(directory, state);
+        checked_generation =
+            renumber_controller_of_earlier_start(directory, state, checked_generation);
       } catch (const std::exception& error) {
         spdlog::error("cannot rejoin the running cluster: {}", error.what());
       }

@@ -16,10 +16,14 @@ TEST_F(RemovedCardTest, removal_is_recorded_until_the_id_joins_again) {
   ClusterState restored_state;
   restored_state.apply_snapshot(get_state().serialize_snapshot());
   EXPECT_THAT(restored_state.get_removed_card_ids(), ElementsAre(1, 2));
+  EXPECT_THAT(restored_state.get_removed_cards(), testing::SizeIs(2));
+  EXPECT_EQ(restored_state.get_removed_cards(), get_state().get_removed_cards());
 
   start_card(2);
   wait_until_balanced({2});
   EXPECT_THAT(get_state().get_removed_card_ids(), ElementsAre(1));
+  EXPECT_THAT(get_state().get_removed_cards(),
+              ElementsAre(testing::Field(&RemovedCard::card_id, 1)));
 }
 
 TEST_F(RemovedCardTest, replaced_or_expired_member_is_not_recorded) {
