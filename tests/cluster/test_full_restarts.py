@@ -514,3 +514,37 @@ def test_returning_peer_gets_the_controller_id_of_the_new_start(deployment, faul
     first_host.cut_power()
     start_units([first_host])
     wait_until(lambda: list_controllers() == controllers)
+
+
+@pytest.mark.parametrize("deployment", ["etcd"], indirect=True)
+def test_peers_do_not_start_with_another_port(deployment):
+    first_host = deployment.hosts[0]
+    start_units(deployment.hosts)
+    first_host.run("settings", "set", "unconfirmed_quota_percent=21")
+    cut_all_power(deployment)
+    command = first_host.start_unit("--port=7500", "--no-wait")
+    assert "port=7400: repeat the earlier --port" in command.communicate()[1]
+    assert command.returncode == 1
+    start_units(deployment.hosts)
+    assert first_host.run_json("settings", "show")["unconfirmed_quota_percent"] == 21
+
+
+@pytest.mark.parametrize("is_on_first_host", [False, True])
+def test_forced_removal_before_a_start_spares_daemons_with_reused_ids(deployment, is_on_first_host):
+    first_host, lost_host, third_host = deployment.hosts
+    first_host.service_card_count = 3
+    first_host.start_arguments.remove("--total-service-cards=6")
+    for host in deployment.hosts:
+        start_units([host])
+    cut_all_power(deployment)
+    # The host that runs the removal gets ids that the lost host had.
+    first_host.service_card_count += 2 if is_on_first_host else 0
+    host = first_host if is_on_first_host else third_host
+    with deployment.isolate_host(lost_host):
+        commands = [first_host.start_unit(), third_host.start_unit()]
+        wait_until(lambda: all("interface-card-" in " ".join(
+            name for name, pid in other.get_pids().items() if is_process_running(pid))
+            for other in (first_host, third_host)))
+        host.run("card", "remove", "--force", "--host", lost_host.name)
+        finish_commands(commands)
+        assert count_cards_by_host(deployment) == [first_host.service_card_count + 1, 0, 3]

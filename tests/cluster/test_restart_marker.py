@@ -1,5 +1,7 @@
 """An operator's drain is not mistaken for that of an earlier, interrupted restart."""
 
+import signal
+
 import pytest
 
 
@@ -28,3 +30,23 @@ def test_rolling_restart_keeps_a_later_remote_drain(cluster, create_cluster):
     host.run(*cluster.get_join_arguments(), "--host", "host2", "--service-cards", 0,
              "--interface-cards", 1)
     assert is_drain_kept(cluster, host)
+
+
+@pytest.mark.parametrize("operation, states", [
+    ("drain", ["drained"]), ("resume", ["active"]), ("remove", [])])
+def test_rolling_restart_keeps_a_command_that_began_later(
+        cluster, create_cluster, operation, states):
+    host = create_cluster()
+    host.run(*cluster.get_join_arguments(), "--host", "host2", "--service-cards", 0,
+             "--interface-cards", 1)
+    if operation == "resume":
+        host.run("card", "drain", 6)
+    command = cluster.start("restart", "--rolling")
+    assert any("restarting service-card-1" in line for line in command.stderr)
+    command.send_signal(signal.SIGSTOP)
+    host.run("card", operation, 6)
+    command.send_signal(signal.SIGCONT)
+    errors = command.communicate()[1]
+    assert command.returncode == 0, errors
+    cards = cluster.get_status()["interface_cards"]
+    assert [card["state"] for card in cards if card["id"] == 6] == states

@@ -72,6 +72,22 @@ bool is_host_replaced(const ClusterDirectory& directory, const json& members,
   return prober.probe_nodes(addresses).size() == addresses.size();
 }
 
+/// Returns those of `ids` whose members are daemons of this host. The id alone does not tell: until
+/// a new start, `members` are those of the earlier one, whose ids the waiting daemons have reused.
+std::set<CardId> select_local_ids(const ClusterDirectory& directory, const json& members,
+                                  const std::set<CardId>& ids) {
+  const FileDescriptor lock = directory.acquire_lock();
+  std::set<CardId> local_ids;
+  for (const DaemonConfig& daemon : directory.load_daemon_configs()) {
+    const json member = find_member(members, daemon.id);
+    if (ids.contains(daemon.id) && member.value("host", "") == daemon.address.host &&
+        member.value("role", "") == to_string(daemon.role)) {
+      local_ids.insert(daemon.id);
+    }
+  }
+  return local_ids;
+}
+
 /// The caller holds the lock.
 std::vector<std::string> list_local_names(const ClusterDirectory& directory,
                                           const std::set<CardId>& ids) {
@@ -164,17 +180,18 @@ json prepare_forced_removal(const ClusterDirectory& directory, AdminClient& clie
   return serving_ids.empty() ? json() : client.post("/v1/cards/drain", {{"ids", serving_ids}});
 }
 
-/// Stops the local daemons of `ids` first. They have no pid files during the request, so the
+/// Stops the daemons of `local_ids` first. They have no pid files during the request, so the
 /// supervisor restarts them only if it fails.
 json request_forced_removal(const ClusterDirectory& directory, AdminClient& client,
-                            const CardSelection& selection, const std::set<CardId>& ids) {
+                            const CardSelection& selection, const std::set<CardId>& ids,
+                            const std::set<CardId>& local_ids) {
   std::map<std::filesystem::path, ProcessHandle> processes;
   json drain_result;
   {
-    const FileDescriptor lock = prepare_card_stop(directory, ids, [&] {
-      drain_result = prepare_forced_removal(directory, client, selection, ids);
+    const FileDescriptor lock = prepare_card_stop(directory, local_ids, [&] {
+      drain_result = prepare_forced_removal(directory, client, selection, local_ids);
     });
-    for (const std::string& name : list_local_names(directory, ids)) {
+    for (const std::string& name : list_local_names(directory, local_ids)) {
       const std::filesystem::path path = directory.get_pid_path(name);
       processes[path] = read_pid_file(path);
       stop_processes({processes[path]});
@@ -186,7 +203,7 @@ json request_forced_removal(const ClusterDirectory& directory, AdminClient& clie
     return drain_result.is_null() ? result : drain_result;
   } catch (const std::exception&) {
     const FileDescriptor lock = directory.acquire_lock();
-    for (const std::string& name : list_local_names(directory, ids)) {
+    for (const std::string& name : list_local_names(directory, local_ids)) {
       const std::filesystem::path path = directory.get_pid_path(name);
       if (!std::filesystem::exists(path)) write_pid_file(path, processes[path]);
     }
@@ -300,18 +317,25 @@ json restore_drain(AdminClient& client, CardId id, bool is_by_operator) {
   return client.post("/v1/cards/prepare-restart", request);
 }
 
-json replace_card(const ClusterDirectory& directory, CardId id, bool stays_drained) {
+json replace_card(const ClusterDirectory& directory, CardId id, bool keeps_drain) {
   const TimePoint start_time = Clock::now();
   AdminClient client = directory.connect();
   const HostState state = load_compatible_host_state(directory);
   const DaemonConfig daemon = find_local_daemon(directory, id);
-  const bool is_drained_by_operator =
-      stays_drained &&
-      find_member(client.get("/v1/members"), id).value("drained_by_operator", false);
+  keeps_drain &= daemon.role != MemberRole::kController;
+  const json members = keeps_drain ? client.get("/v1/members") : json::array();
+  const bool was_drained = find_member(members, id).value("draining", false) &&
+                           !is_restart_unfinished(directory, daemon, members);
+  bool is_drained_by_operator = false;
   std::uint64_t drained_record_count = 0;
   FileDescriptor lock = prepare_card_stop(directory, {id}, [&] {
     drained_record_count += drain_for_restart(directory, client, daemon);
+    // The operator may have drained it meanwhile.
+    is_drained_by_operator =
+        keeps_drain &&
+        find_member(client.get("/v1/members"), id).value("drained_by_operator", false);
   });
+  const bool stays_drained = was_drained || is_drained_by_operator;
   Launch launch(directory, state);
   launch.commit();  // The card keeps its configuration file even if it fails to start.
   launch.restart_process(get_process_name(daemon));
@@ -379,10 +403,11 @@ json remove_cards(const ClusterDirectory& directory, const CardSelection& select
     return result;
   }
   const std::set<CardId> ids = list_selected_ids(old_members, selection, is_forced);
-  json result = is_forced ? request_forced_removal(directory, client, selection, ids)
+  const std::set<CardId> local_ids = select_local_ids(directory, old_members, ids);
+  json result = is_forced ? request_forced_removal(directory, client, selection, ids, local_ids)
                           : request_removal(client, selection, ids, false);
   result["ids"] = ids;
-  remove_local_daemons(directory, ids);
+  remove_local_daemons(directory, local_ids);
   if (!directory.has_host_state()) return result;  // The operator maintains client.toml.
   const json members = client.get("/v1/members");
   const FileDescriptor lock = directory.acquire_lock();
@@ -391,7 +416,7 @@ json remove_cards(const ClusterDirectory& directory, const CardSelection& select
 }
 
 json restart_card(const ClusterDirectory& directory, CardId id) {
-  return replace_card(directory, id, /*stays_drained=*/false);
+  return replace_card(directory, id, /*keeps_drain=*/false);
 }
 
 std::size_t renumber_cards_of_earlier_start(const ClusterDirectory& directory,
@@ -522,11 +547,13 @@ std::size_t restart_host(const ClusterDirectory& directory) {
                      !is_restart_unfinished(directory, daemon, members));
   });
   for (const DaemonConfig& daemon : daemons) {
-    const bool stays_drained = daemon.role != MemberRole::kController &&
-                               !is_restart_unfinished(directory, daemon, members) &&
-                               find_member(members, daemon.id).value("draining", false);
-    steps.emplace_back(get_process_name(daemon), [&, id = daemon.id, stays_drained] {
-      replace_card(directory, id, stays_drained);
+    steps.emplace_back(get_process_name(daemon), [&, daemon] {
+      if (daemon.role != MemberRole::kController &&
+          is_card_removed(client.get("/v1/membership"), daemon)) {
+        fmt::print(stderr, "skipping {}: it has been removed\n", get_process_name(daemon));
+        return;
+      }
+      replace_card(directory, daemon.id, /*keeps_drain=*/true);
     });
   }
   for (std::size_t index = 0; index < steps.size(); ++index) {

@@ -124,6 +124,16 @@ void place_control_plane(const ClusterOptions& options, const HostState& previou
                       "--controller-peers, or use a new directory",
                       get_etcd_process_name(index), state.etcd_members[index].ip_address));
     }
+    // A peer derives the member list from the controllers' ports, and abandons data of another
+    // list.
+    const std::uint16_t client_port = state.etcd_members[index].client_port;
+    if (!options.controller_peers.empty() &&
+        make_adjacent_etcd_member(state.controllers[index]).client_port != client_port) {
+      throw std::runtime_error(
+          fmt::format("the directory's {} belongs to a controller with port={}: repeat the earlier "
+                      "--port and --controller-peers, or use a new directory",
+                      get_etcd_process_name(index), client_port - 1));
+    }
   }
 }
 

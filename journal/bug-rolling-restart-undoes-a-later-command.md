@@ -1,0 +1,13 @@
+# A rolling restart undid a later drain, resume or removal
+
+**Found by** an independent test of the core. The removal was found beside it.
+
+**How it showed.** `card drain` or `card resume` succeeded while `restart --rolling` was at an earlier card. The card ended in its old state. A card that another host had removed meanwhile returned.
+
+**Cause.** The command read the state of all cards once, at its start.
+
+**Fix.** It reads each card's state at that card's turn, and again after its drain.
+
+**Test.** `test_rolling_restart_keeps_a_command_that_began_later`.
+
+**Cost.** Up to three more queries per card. A command for the very card whose process is being replaced can still be overridden.
