@@ -17,4 +17,4 @@
 
 **Fix of the third row.** In an overload that has gathered at one host, the other cards still have short backlogs. So the overload has ended once no card outside the slow part has had any for six times `slow_delay_ms`. The capped host goes within 500 ms in 10 of 10 seeds. It was not repeated on real hosts.
 
-**The second row stays open by design.** Failing over both cards would break the promise that at most one slow part is out, which keeps an overload from cascading. Two slow cards are two failures.
+**The second row stays open by design.** Failing over both cards would break the promise that at most one slow part is out, which keeps an overload from cascading. Two slow cards are two failures. An attempt without that rule still failed over only one card within 3 s, and 64,651 saved packets failed.

@@ -15,7 +15,7 @@ constexpr double kMaxFailoverExcess = 0.145;
 /// How far above its target plan_tokens() normally leaves a card.
 constexpr double kPlannerTolerance = 0.02;
 /// If a ring exceeds a bound, the next attempt uses this fraction of the allowed record excess.
-constexpr std::array kAttemptScales{1.0, 0.75, 0.5, 0.0};
+constexpr std::array kAttemptScales{1.0, 0.75, 0.5, 0.25, 0.125, 0.0};
 /// See TrafficModel::compute_gain().
 constexpr double kMinGain = 0.05;
 /// Above this many tokens per virtual node, those of formerly hot partitions are removed.

@@ -23,8 +23,17 @@ class LoadBalancingTest : public testing::TestWithParam<int> {
   static constexpr double kPacketCostSeconds = 30e-9;
   static constexpr Duration kHeartbeatInterval = 100ms;
 
+  /// Replaces the even layout of start_cluster(). Call before it.
+  void add_hosts(const std::vector<int>& card_counts) {
+    for (std::size_t host_index = 0; host_index < card_counts.size(); ++host_index) {
+      for (int index = 0; index < card_counts[host_index]; ++index) {
+        cards_.push_back({static_cast<CardId>(cards_.size()), "host" + std::to_string(host_index)});
+      }
+    }
+  }
+
   void start_cluster(std::size_t card_count, std::size_t hot_count = 0) {
-    for (CardId id = 0; id < card_count; ++id) {
+    for (CardId id = cards_.size(); id < card_count; ++id) {
       cards_.push_back({id, "host" + std::to_string(id % host_count_)});
     }
     monitor_.set_min_slowdown_percent(Settings().min_slowdown_percent);
@@ -48,7 +57,8 @@ class LoadBalancingTest : public testing::TestWithParam<int> {
       ++owned_counts_[partition.owner];
     }
     const Imbalance imbalance = measure_imbalance(cards_, placement_);
-    EXPECT_LE(std::max(imbalance.owned, imbalance.held), kMaxRecordExcess);
+    EXPECT_LE(imbalance.owned, kMaxRecordExcess);
+    EXPECT_LE(imbalance.held, max_held_excess_);
     EXPECT_LE(measure_failover_imbalance(cards_, placement_), 0.15);
   }
 
@@ -149,6 +159,15 @@ class LoadBalancingTest : public testing::TestWithParam<int> {
     EXPECT_EQ(run_for(60s), 0);
   }
 
+  /// For layouts in which the bound on the load after a failover limits the shift.
+  void expect_limited_shift(CardId slow_id) {
+    const std::uint32_t initial_count = owned_counts_[slow_id];
+    run_for(30s);
+    EXPECT_LE(owned_counts_[slow_id], 0.95 * initial_count);
+    EXPECT_EQ(run_for(300s), 0);
+  }
+
+  double max_held_excess_ = kMaxRecordExcess;
   std::mt19937_64 random_{static_cast<std::uint64_t>(GetParam())};
   std::uint32_t host_count_ = GetParam() % 2 == 0 ? 1 : 4;
   /// The monitor assumes 64.
@@ -199,11 +218,29 @@ TEST_P(LoadBalancingTest, slow_card_keeps_its_load_while_it_is_neither_busier_no
   EXPECT_GT(run_for(60s), 0);
 }
 
-// See journal/bug-slow-card-of-two-hosts-sheds-no-load.md.
 TEST_P(LoadBalancingTest, slow_card_of_two_small_hosts_sheds_load) {
   host_count_ = 2;
   mean_utilization_ = 0.45;
   start_cluster(8);
+  slowdowns_[3] = 2;
+  expect_limited_shift(3);
+}
+
+TEST_P(LoadBalancingTest, slow_card_of_three_small_hosts_sheds_load) {
+  add_hosts({4, 2, 2});
+  mean_utilization_ = 0.45;
+  start_cluster(8);
+  const CardId slow_id = GetParam() % 8;
+  slowdowns_[slow_id] = 2;
+  expect_limited_shift(slow_id);
+}
+
+// See journal/bug-slow-card-of-two-hosts-sheds-no-load.md.
+TEST_P(LoadBalancingTest, slow_card_of_two_unequal_hosts_sheds_load) {
+  add_hosts({5, 4});
+  max_held_excess_ = 0.131;  // Host separation needs it.
+  mean_utilization_ = 0.45;
+  start_cluster(9);
   slowdowns_[3] = 2;
   const int shift_count = run_for(30s);
   EXPECT_KNOWN_ISSUE(EXPECT_GT(shift_count, 0));
