@@ -10,4 +10,6 @@
 
 **Test.** `test_forced_removal_before_a_start_spares_daemons_with_reused_ids`.
 
+**A second lost host.** The removal of the first took effect, but exited with 1, because its last query needed a leader. Any controller now answers it (`test_hosts_are_removed_by_force_one_after_another_before_a_start`).
+
 **Cost.** None.

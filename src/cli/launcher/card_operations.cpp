@@ -409,7 +409,9 @@ json remove_cards(const ClusterDirectory& directory, const CardSelection& select
   result["ids"] = ids;
   remove_local_daemons(directory, local_ids);
   if (!directory.has_host_state()) return result;  // The operator maintains client.toml.
-  const json members = client.get("/v1/members");
+  // No controller leads while `up` waits for further hosts.
+  const json members =
+      is_forced ? client.call_any_controller("/v1/members") : client.get("/v1/members");
   const FileDescriptor lock = directory.acquire_lock();
   update_client_config(directory, directory.load_host_state(), members);
   return result;

@@ -40,24 +40,70 @@ bool should_use_etcd(const ClusterOptions& options, const HostState& previous_st
   return uses_etcd;
 }
 
+/// Returns the address of another host that sends to the ports of `previous_state`, or "".
+std::string find_remote_sender(const HostState& previous_state, const HostState& state) {
+  std::vector<std::uint16_t> ports{previous_state.controllers.front().port};
+  for (std::uint32_t index = 0; index < count_local_relays(previous_state); ++index) {
+    ports.push_back(get_relay_address(previous_state, index).port);
+  }
+  return wait_for_remote_sender(state.address.ip_address, ports,
+                                std::chrono::milliseconds(kNetworkStartDelayMs));
+}
+
+/// Returns the address of another host whose etcd member of `previous_state` runs, or "".
+std::string find_running_peer(const ClusterDirectory& directory, const HostState& previous_state,
+                              const HostState& state) {
+  for (const EtcdMember& member : previous_state.etcd_members) {
+    if (previous_state.uses_etcd && member.ip_address != state.address.ip_address &&
+        is_etcd_started(directory, member)) {
+      return member.ip_address;
+    }
+  }
+  return {};
+}
+
+/// A `join` copies the configuration once, so the hosts that wait since an unfinished `up` would
+/// enter this start with that one's.
+void check_waiting_hosts(const ClusterDirectory& directory, const ClusterOptions& options,
+                         const HostState& state) {
+  if (!directory.has_host_state()) return;
+  const HostState previous = directory.load_host_state();
+  if (previous.controllers.empty() ||
+      has_start_record(directory.get_path(), previous.start_generation)) {
+    return;
+  }
+  // The default capacity varies with the available memory.
+  const std::uint64_t tolerance = options.capacity ? 0 : previous.record_limit / 4;
+  std::string option;
+  if (state.record_limit > previous.record_limit + tolerance) {
+    option = "--capacity per card";
+  } else if (state.transport != previous.transport || state.mtu != previous.mtu) {
+    option = "--transport or --mtu";
+  }
+  std::string address;
+  if (state.uses_etcd != previous.uses_etcd) {
+    option = "metadata store";
+    address = find_running_peer(directory, previous, state);
+  }
+  if (!option.empty() && address.empty() && find_pending_allocation(directory.get_path())) {
+    address = find_remote_sender(previous, state);
+  }
+  if (!address.empty()) {
+    throw std::runtime_error(fmt::format(
+        "the host with address={} is waiting with the {} of an unfinished `up`: repeat that "
+        "command, or first run `down --no-wait` on every host that has joined it",
+        address, option));
+  }
+}
+
 /// The other store lists no host to wait for, and its layout has other ports and controller ids, so
 /// a controller could neither hear nor continue a running cluster.
 void check_store_change(const ClusterDirectory& directory, const HostState& previous_state,
                         const HostState& state) {
   if (previous_state.controllers.empty() || state.uses_etcd == previous_state.uses_etcd) return;
-  std::vector<std::uint16_t> ports{previous_state.controllers.front().port};
-  for (std::uint32_t index = 0; index < count_local_relays(previous_state); ++index) {
-    ports.push_back(get_relay_address(previous_state, index).port);
-  }
-  std::string sender = wait_for_remote_sender(state.address.ip_address, ports,
-                                              std::chrono::milliseconds(kNetworkStartDelayMs));
+  std::string sender = find_remote_sender(previous_state, state);
   // A cluster with a leader sends nothing to a stopped host.
-  for (const EtcdMember& member : previous_state.etcd_members) {
-    if (previous_state.uses_etcd && member.ip_address != state.address.ip_address &&
-        is_etcd_started(directory, member)) {
-      sender = member.ip_address;
-    }
-  }
+  if (sender.empty()) sender = find_running_peer(directory, previous_state, state);
   if (!sender.empty()) {
     throw std::runtime_error(fmt::format(
         "processes of the cluster are still running at address={}: rejoin them with "
@@ -356,6 +402,7 @@ void start_cluster(const ClusterDirectory& directory, const ClusterOptions& opti
   if (std::filesystem::exists(directory.get_path() / get_etcd_process_name(0))) {
     state.etcd_members = previous_state.etcd_members;
   }
+  check_waiting_hosts(directory, options, state);
   const bool is_new_key =
       options.host.key_file.empty() && !std::filesystem::exists(directory.get_key_path());
   install_key(directory, choose_key(directory, options.host), state.address.ip_address);

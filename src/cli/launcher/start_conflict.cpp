@@ -183,6 +183,38 @@ void apply_start_outcome(const ClusterDirectory& directory, const HostState& sta
   remove_stale_members(directory, state, client, launch);
 }
 
+/// Returns whether this host's controller belongs to no running cluster but that of `generation`.
+bool is_controller_dispensable(const HostState& state, const ClusterKey& key,
+                               std::uint64_t generation) {
+  const auto controller =
+      std::ranges::find(state.controllers, state.address.ip_address, &NodeAddress::ip_address);
+  if (controller == state.controllers.end()) return false;
+  const json reply = AdminClient({*controller}, key)
+                         .call_any_controller("/v1/leader", {}, std::chrono::seconds(1));
+  return reply.at("start_phase") == "waiting" || reply.at("start_generation") == generation;
+}
+
+/// It would take over with its own store while the leader is cut off, and fork the log.
+void remove_local_controller(const ClusterDirectory& directory, HostState state,
+                             const std::vector<NodeAddress>& controllers) {
+  fmt::print(stderr,
+             "warning: the cluster has started without this controller peer: stopping its "
+             "controller and etcd member\n");
+  std::vector<std::string> names;
+  for (const DaemonConfig& daemon : directory.load_daemon_configs()) {
+    if (daemon.role == MemberRole::kController) names.push_back(get_process_name(daemon));
+  }
+  for (const std::size_t index : list_local_etcd_members(state)) {
+    names.push_back(get_etcd_process_name(index));
+    // See stop_host().
+    send_signal({read_pid_file(directory.get_pid_path(names.back()))}, SIGKILL);
+  }
+  directory.remove_processes(names);
+  state.uses_etcd = false;
+  state.controllers = controllers;
+  directory.save_host_state(state);
+}
+
 }  // namespace
 
 void wait_for_final_ids(const ClusterDirectory& directory, const HostState& state, Launch& launch) {
@@ -235,12 +267,25 @@ std::uint64_t renumber_controller_of_earlier_start(const ClusterDirectory& direc
       if (!reply.at("leader").get<bool>() || reply.at("start_phase") != "started") continue;
       if (reply.at("start_generation") <= checked_generation) break;
       const json members = client.call_any_controller("/v1/members", {}, std::chrono::seconds(1));
-      const FileDescriptor lock = directory.acquire_lock();
+      const DaemonConfig source = parse_daemon_config(
+          client.call_any_controller("/v1/bootstrap").at("config").get<std::string>(),
+          "the leader's configuration", MemberRole::kController);
+      const bool is_peer = std::ranges::count(source.controllers, state.address.ip_address,
+                                              &NodeAddress::ip_address) != 0;
+      // That leader may be a second cluster's, while this controller still serves the first.
+      if (!is_peer && !is_controller_dispensable(state, key, reply.at("start_generation"))) break;
+      FileDescriptor lock = directory.acquire_lock();
       if (directory.load_host_state().start_generation != state.start_generation) break;
       Launch launch(directory, state, kSupervisorTimeoutSeconds);
       launch.commit();
-      restore_controller_ids(directory, state, members, launch);
+      if (is_peer) {
+        restore_controller_ids(directory, state, members, launch);
+      } else {
+        remove_local_controller(directory, state, source.controllers);
+      }
       directory.sync_directories();
+      lock = {};
+      if (!is_peer) remove_stale_members(directory, state, client, launch);
       return reply.at("start_generation");
     } catch (const HttpError&) {
       // Another controller may lead.

@@ -17,7 +17,8 @@ void poll_start_conflict(const ClusterDirectory& directory, const HostState& sta
 
 /// The controllers' ids follow the first host's cards, so a start that a controller peer has missed
 /// may have changed them. Gives this host's controller its id of a start after both `state` and
-/// `checked_generation`, if there is one. Returns the next call's `checked_generation`.
+/// `checked_generation`, if there is one, or stops it if that start has no controller here. Returns
+/// the next call's `checked_generation`.
 std::uint64_t renumber_controller_of_earlier_start(const ClusterDirectory& directory,
                                                    const HostState& state,
                                                    std::uint64_t checked_generation = 0);
