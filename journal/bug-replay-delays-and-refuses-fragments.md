@@ -20,7 +20,7 @@ An orphan is now submitted again if any packet was refused during its wait (`orp
 The same test then found that a retry mixed datagrams with one identifier, so denied fragments got `accept`. A fragment is now final once a later datagram with its key has been read
 (`fragment_is_not_submitted_again_after_its_identifier_was_reused`). Fragments that precede their first now wait for that one, and not for all earlier packets.
 
-**Cost.** 3 MiB for the table of datagrams. In an overload, a capture that reuses identifiers quickly still gets `refused overload`.
+**Cost.** In an overload, a capture that reuses identifiers quickly still gets `refused overload`.
 
 **Without the fixes.** Each part was undone alone. Two had no test, and got one.
 

@@ -3,6 +3,7 @@ import signal
 import subprocess
 from random import Random
 
+from known_issue import check_promise, mark_known_issue
 from replay_client import (
     DENIED, ESTABLISHED, INVALID, NEW, UNKNOWN, parse_verdicts, replay_packets,
 )
@@ -56,6 +57,16 @@ def test_fragments_meet_through_the_cluster_and_free_their_identifier(cluster):
     verdicts = [replay_packets(cluster, [fragment]) for fragment in (first, middle, last, last)]
     assert verdicts == [[NEW], [NEW], [NEW], [UNKNOWN]]
     assert cluster.get_status()["connection_count"] == 3  # With two empty fragment records.
+
+
+@mark_known_issue("orphans fill the replay's window until the earlier fragment has timed out")
+def test_orphans_between_the_fragments_of_a_datagram_change_no_verdict(cluster):
+    first, middle, last = CLIENT.build_fragments(UDP, CLIENT.pack_udp(150), identifier=0)
+    orphans = [CLIENT.build_fragments(UDP, CLIENT.pack_udp(150), identifier)[-1]
+               for identifier in range(1, 9000)]
+    verdicts = replay_packets(cluster, [last, *orphans, first, middle])
+    assert verdicts[-2:] == [NEW, NEW]
+    check_promise(verdicts[0] == NEW, f"the reordered fragment got {verdicts[0]}")
 
 
 def test_fragments_at_two_clients_keep_their_verdicts_while_cards_fail(start_cluster):

@@ -113,6 +113,26 @@ def test_trace_names_the_deciding_rule(cluster):
     assert "services.nft:3: counter accept\nrule:           line 5: ct state established" in output
 
 
+def test_trace_without_devices_predicts_the_deletion_of_a_loaded_record(cluster, tmp_path):
+    replay_packets(cluster, [WEB.build_udp()])
+    listing, policy = tmp_path / "listing.txt", tmp_path / "lan.nft"
+    listing.write_text(cluster.run("conntrack", "-L").stdout)
+    cluster.run("conntrack", "-F")
+    cluster.run("conntrack", "--load-file", listing)
+    policy.write_text("""table inet firewall { chain forward {
+        type filter hook forward priority filter; policy drop;
+        ct state established accept
+        iifname "lan" accept
+    }; }
+    """)
+    cluster.run("policy", "load", policy)
+    trace = trace_packet(cluster, WEB, "udp")
+    assert trace["record"] is not None
+    assert replay_packets(cluster, [WEB.build_udp()]) == [get_verdict(trace)]
+    assert cluster.run("conntrack", "-L").stdout == ""
+    assert trace["record_after"] is None
+
+
 def test_trace_changes_nothing_and_follows_a_failover(cluster):
     def get_record():
         return cluster.run_json("conntrack", "-G", *format_tuple(WEB, "udp"))

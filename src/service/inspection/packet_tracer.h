@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <vector>
 
 #include "cluster/inspection_messages.h"
@@ -25,8 +26,11 @@ PacketTrace trace_request(const Request<Address>& request, const DevicePath& dev
                           TrackerRules rules, TimePoint now) {
   // The packet's path need not be registered in the cluster.
   std::vector<DevicePath> device_paths = *rules.device_paths;
-  const auto path_id = static_cast<DevicePathId>(device_paths.size());
-  device_paths.push_back(device_path);
+  const auto path_id = static_cast<DevicePathId>(std::ranges::find(device_paths, device_path) -
+                                                 device_paths.begin());
+  if (path_id == device_paths.size()) {
+    device_paths.push_back(device_path);
+  }
   rules.device_paths = &device_paths;
 
   const bool is_live = entry.value.is_live();

@@ -3,6 +3,7 @@
 #include <immintrin.h>
 
 #include <bit>
+#include <cstring>
 #include <tuple>
 #include <utility>
 
@@ -90,7 +91,7 @@ inline void PacketScheduler::classify_packet(const PacketSteps<Address>& steps, 
   slot.is_exclusive = starts_handshake || steps.has_follow_up();
   slot.is_blocked = slot.is_early_fragment = false;
   slot.next_fragment = slot.preceding_fragment = kNoSlot;
-  slot.key_hash = 0;
+  slot.datagram = nullptr;
   // A later fragment does not show a handshake, and is refused with its first.
   slot.can_retry =
       (starts_handshake && !steps.is_fragment()) ||
@@ -101,23 +102,23 @@ template <typename Address>
 void PacketScheduler::link_fragment(const PacketSteps<Address>& steps, SlotIndex slot_index) {
   const Descriptor<Address>& descriptor = steps.get_all_descriptors().back();
   const auto [begin, end, has_more_fragments] = steps.fragment.extent;
-  const std::uint32_t key_hash =
-      _mm_crc32_u32(hash_endpoint(descriptor.source_address, 0) * 0x9E3779B1U +
-                        hash_endpoint(descriptor.destination_address, 0),
-                    steps.fragment.datagram_id);
-  DatagramBucket& datagram = datagrams_[key_hash % datagrams_.size()];
   Slot& slot = slots_[slot_index];
-  slot.key_hash = key_hash;
+  remove_unused_datagrams(slot.packet_index);
+  DatagramKey key{sizeof(Address), steps.fragment.datagram_id};
+  const std::array addresses{descriptor.source_address, descriptor.destination_address};
+  std::memcpy(&key[2], &addresses, sizeof addresses);
+  const auto [position, is_new] = datagrams_.try_emplace(key);
+  Datagram& datagram = position->second;
+  slot.datagram = &datagram;
+  ++datagram.slot_count;
   const auto [previous_index, previous_slot] = datagram.fragment;
-  if (datagram.key_hash == key_hash && previous_slot != kNoSlot &&
-      slots_[previous_slot].packet_index == previous_index && !slots_[previous_slot].is_released) {
+  if (previous_slot != kNoSlot && slots_[previous_slot].packet_index == previous_index &&
+      !slots_[previous_slot].is_released) {
     slots_[previous_slot].next_fragment = slot_index;
     slot.is_blocked = true;
   }
-  if (datagram.key_hash != key_hash ||
-      (datagram.length != 0 && datagram.byte_count >= datagram.length) ||
-      (begin == 0 && datagram.has_first_fragment)) {
-    datagram = {.key_hash = key_hash,
+  if (is_new || datagram.is_complete() || (begin == 0 && datagram.has_first_fragment)) {
+    datagram = {.slot_count = datagram.slot_count,
                 .start_index = slot.packet_index,
                 .start_slot = slot_index,
                 .blocking_slot = previous_slot};
@@ -133,7 +134,22 @@ void PacketScheduler::link_fragment(const PacketSteps<Address>& steps, SlotIndex
   slot.is_early_fragment = !datagram.has_first_fragment;
 }
 
-void PacketScheduler::attach_early_fragments(const DatagramBucket& datagram, SlotIndex slot_index) {
+void PacketScheduler::remove_unused_datagrams(std::uint64_t packet_index) {
+  // After so many packets, the next fragment of an incomplete datagram counts as early.
+  constexpr std::uint64_t kMaxDistance = 1U << 16U;
+  constexpr std::size_t kMinCount = 1U << 12U;
+  if (datagrams_.size() < max_datagram_count_) {
+    return;
+  }
+  erase_if(datagrams_, [&](const auto& item) {
+    const Datagram& datagram = item.second;
+    return datagram.slot_count == 0 &&
+           (datagram.is_complete() || datagram.fragment.packet_index + kMaxDistance < packet_index);
+  });
+  max_datagram_count_ = std::max(kMinCount, 2 * datagrams_.size());
+}
+
+void PacketScheduler::attach_early_fragments(const Datagram& datagram, SlotIndex slot_index) {
   Slot& first = slots_[slot_index];
   first.preceding_fragment = datagram.start_slot;
   first.is_blocked = slots_[datagram.start_slot].is_blocked;
@@ -150,9 +166,8 @@ void PacketScheduler::attach_early_fragments(const DatagramBucket& datagram, Slo
 
 bool PacketScheduler::can_retry_packet(SlotIndex slot_index) const {
   const Slot& slot = slots_[slot_index];
-  const DatagramBucket& datagram = datagrams_[slot.key_hash % datagrams_.size()];
-  return slot.can_retry && (datagram.key_hash != slot.key_hash || slot.key_hash == 0 ||
-                            datagram.start_index <= slot.packet_index);
+  return slot.can_retry &&
+         (slot.datagram == nullptr || slot.datagram->start_index <= slot.packet_index);
 }
 
 void PacketScheduler::enqueue_staged_packets() {
@@ -248,6 +263,9 @@ void PacketScheduler::complete_packet(SlotIndex slot_index, Verdict verdict) {
   Queue& queue = queues_[slots_[slot_index].queue_index];
   if (get_reason(verdict) == Reason::kInvalid) [[unlikely]] {
     queue.direction_change_count = 0;  // A corrupt datagram's first fragment was no data packet.
+  }
+  if (Datagram* datagram = slots_[slot_index].datagram) [[unlikely]] {
+    --datagram->slot_count;
   }
   free_slots_.push_back(slot_index);
   --active_count_;

@@ -1,7 +1,10 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <vector>
+
+#include <boost/unordered_map.hpp>
 
 #include "base/clock.h"
 #include "base/fifo.h"
@@ -28,6 +31,8 @@ namespace flowring {
 /// before it, or after every earlier packet while that one has not been read. The client thus gets
 /// the fragments of a datagram in order and together, however long the queue of its connection is.
 class PacketScheduler {
+  struct Datagram;
+
  public:
   using SlotIndex = std::uint32_t;
   using QueueIndex = std::uint32_t;
@@ -35,13 +40,13 @@ class PacketScheduler {
   struct alignas(64) Slot {
     std::uint64_t packet_index = 0;
     TimePoint submit_time;
+    /// Of a fragment.
+    Datagram* datagram = nullptr;
     SlotIndex next_slot = 0;
     /// The blocked fragment that waits for this one.
     SlotIndex next_fragment = 0;
     /// Of a first fragment: the earliest of the fragments that precede it and wait for it.
     SlotIndex preceding_fragment = 0;
-    /// Of a fragment.
-    std::uint32_t key_hash = 0;
     QueueIndex queue_index = 0;
     bool is_reversed = false;
     /// The packet is a run by itself: it has two steps, or later packets need the record that it
@@ -49,7 +54,7 @@ class PacketScheduler {
     bool is_exclusive = false;
     /// Submitting the packet again after a refusal changes no other packet's verdict.
     bool can_retry = false;
-    /// Until the previous fragment of its DatagramBucket is released.
+    /// Until the previous fragment of its Datagram is released.
     bool is_blocked = false;
     /// It precedes its first fragment. Until all earlier packets are released.
     bool is_early_fragment = false;
@@ -92,6 +97,7 @@ class PacketScheduler {
   /// Returns the number of packets that are ready or submitted.
   std::size_t get_active_count() const { return active_count_; }
   std::size_t get_allocated_count() const { return slots_.size() - free_slots_.size(); }
+  std::size_t get_datagram_count() const { return datagrams_.size(); }
 
  private:
   static constexpr SlotIndex kNoSlot = UINT32_MAX;
@@ -121,10 +127,13 @@ class PacketScheduler {
     SlotIndex slot_index;
   };
 
-  /// The latest datagram of those whose keys have one hash. After a collision, the replaced
-  /// datagram's next fragment counts as early.
-  struct DatagramBucket {
-    std::uint32_t key_hash = 0;
+  /// The size of an address, the identifier and both addresses.
+  using DatagramKey = std::array<std::uint32_t, 10>;
+
+  /// The latest datagram with one key.
+  struct Datagram {
+    /// The allocated slots of all datagrams with the key.
+    std::uint32_t slot_count = 0;
     std::uint32_t byte_count = 0;
     /// 0 until the last fragment has been read.
     std::uint32_t length = 0;
@@ -135,12 +144,16 @@ class PacketScheduler {
     SlotIndex blocking_slot = kNoSlot;
     /// The latest fragment.
     DelayedPacket fragment{0, kNoSlot};
+
+    bool is_complete() const { return length != 0 && byte_count >= length; }
   };
 
   template <typename Address>
   void link_fragment(const PacketSteps<Address>& steps, SlotIndex slot_index);
   /// Lets the first fragment `slot_index` take the position of the early ones in their chain.
-  void attach_early_fragments(const DatagramBucket& datagram, SlotIndex slot_index);
+  void attach_early_fragments(const Datagram& datagram, SlotIndex slot_index);
+  /// Bounds `datagrams_`. `packet_index` is that of the packet that is being read.
+  void remove_unused_datagrams(std::uint64_t packet_index);
   template <typename Address>
   static void classify_packet(const PacketSteps<Address>& steps, Slot& slot);
   void push_slot(SlotList& list, SlotIndex slot_index);
@@ -152,7 +165,9 @@ class PacketScheduler {
   void release_early_fragments();
 
   std::vector<Queue> queues_ = std::vector<Queue>(kFragmentQueue + 1);
-  std::vector<DatagramBucket> datagrams_ = std::vector<DatagramBucket>(kFragmentQueue);
+  /// Slots point to its values.
+  boost::unordered_map<DatagramKey, Datagram> datagrams_;
+  std::size_t max_datagram_count_ = 0;
   /// Those whose first fragment has been unblocked since the last release_unblocked_queues().
   std::vector<QueueIndex> unblocked_queues_;
   std::vector<Slot> slots_;

@@ -202,6 +202,50 @@ TEST_F(PacketSchedulerTest, fragments_of_a_datagram_are_submitted_together_in_an
   }
 }
 
+TEST_F(PacketSchedulerTest, interleaved_datagrams_of_many_hosts_keep_their_order) {
+  constexpr std::size_t kKeyCount = 3000;
+  for (int round = 0; round < 2; ++round) {
+    for (const std::uint16_t offset : {0, 24}) {
+      for (std::size_t key = 0; key < kKeyCount; ++key) {
+        // A SYN waits for its connection's previous packet, and so do the fragments behind it.
+        append_packet({6, static_cast<std::uint8_t>(1 + key % 100),
+                       static_cast<std::uint8_t>(101 + key / 100), 0, offset, offset == 0},
+                      join_bytes({make_tcp_segment(1000, 443, 0x02), Bytes(4)}));
+      }
+    }
+  }
+  for (std::size_t index = 0; index < frames_.size(); ++index) {
+    scheduler_.stage_packet({101, std::as_bytes(std::span(frames_[index]))}, index);
+  }
+  scheduler_.enqueue_staged_packets();
+  std::vector<std::size_t> submitted_counts(kKeyCount);
+  while (scheduler_.has_ready_packet()) {
+    const auto slot_index = scheduler_.peek_ready_packet();
+    const std::uint64_t index = scheduler_.get_slot(slot_index).packet_index;
+    ASSERT_EQ(index / kKeyCount, submitted_counts[index % kKeyCount]++) << index;
+    scheduler_.pop_ready_packet();
+    scheduler_.complete_packet(slot_index, make_verdict(Action::kAccept, Reason::kNew));
+    scheduler_.enqueue_staged_packets();
+  }
+  EXPECT_EQ(submitted_counts, std::vector<std::size_t>(kKeyCount, 4));
+}
+
+TEST_F(PacketSchedulerTest, memory_for_datagrams_does_not_grow_with_the_capture) {
+  constexpr std::uint32_t kPacketCount = 1U << 19U;
+  for (std::uint32_t index = 0; index < kPacketCount; ++index) {
+    const Bytes frame = make_ip_packet<Ipv4Address>(
+        {17, static_cast<std::uint8_t>(index >> 16U), 200, static_cast<std::uint16_t>(index), 8},
+        Bytes(8));
+    scheduler_.stage_packet({101, std::as_bytes(std::span(frame))}, index);
+    scheduler_.enqueue_staged_packets();
+    ASSERT_TRUE(scheduler_.has_ready_packet());
+    const auto slot_index = scheduler_.peek_ready_packet();
+    scheduler_.pop_ready_packet();
+    scheduler_.complete_packet(slot_index, make_verdict(Action::kDrop, Reason::kUnknown));
+  }
+  EXPECT_LE(scheduler_.get_datagram_count(), kPacketCount / 3);
+}
+
 TEST_F(PacketSchedulerTest, fragment_does_not_wait_for_another_connection) {
   for (std::uint16_t index = 0; index < 2000; ++index) {
     append_packet(
