@@ -20,6 +20,11 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "The disk of the metadata store is full."}
 
+      - alert: FlowringPolicySetsLost
+        expr: max by (job) (flowring_health_problem{kind="policy_sets_lost"})
+        labels: {severity: critical}
+        annotations: {summary: "No service card can join until the policy is loaded again."}
+
       - alert: FlowringSecondCluster
         expr: max by (job, host) (flowring_health_problem{kind="second_cluster"})
         for: 30s

@@ -65,6 +65,14 @@ def count_rule_hits(cluster):
     return sum(select_values(fetch_metrics(cluster), "rule_hits_total"))
 
 
+def test_each_problem_that_the_metrics_show_has_an_alert():
+    manual = (REPOSITORY_DIRECTORY / "docs/monitoring.md").read_text()
+    cells = re.findall(r"^\| (`.*`) \| (?:critical|warning) \|", manual, re.MULTILINE)
+    kinds = set(re.findall(r"\w+", " ".join(cells)))
+    patterns = re.findall(r'kind=~?"(.*?)"', (EXAMPLE_DIRECTORY / "alerts.yml").read_text())
+    assert kinds - set("|".join(patterns).split("|")) == {"not_started", "no_leader"}
+
+
 def test_metrics_agree_with_status(cluster):
     finish_traffic(cluster.start_traffic(1))
     text = fetch_complete_metrics(cluster)

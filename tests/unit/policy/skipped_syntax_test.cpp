@@ -200,6 +200,12 @@ TEST(SkippedSyntaxTest, keyword_of_the_same_statement_is_no_value) {
   EXPECT_KNOWN_ISSUE(EXPECT_THROW(check_policy(make_table("ct zone set protocol")), PolicyError));
 }
 
+TEST(SkippedSyntaxTest, closing_brace_is_no_separator) {
+  const std::string chain = "table inet f { chain c { type filter hook forward priority 0; }";
+  EXPECT_NO_THROW(check_policy(chain + "; }\n"));
+  EXPECT_KNOWN_ISSUE(EXPECT_THROW(check_policy(chain + " }\n"), PolicyError));
+}
+
 TEST(SkippedSyntaxTest, literal_of_the_wrong_kind_is_an_error) {
   for (const char* rule :
        {"meta mark set { 1 }", "dnat to", "masquerade to 80", "queue num x", "ip saddr 192.0.2.0/x",
