@@ -20,3 +20,12 @@ Two further causes showed in the same tests:
 **Later cases.** A [stall](bug-stall-during-a-cut-switches-sides.md) could still switch the sides. A [crash](bug-crash-during-a-cut.md), and a [cut from the only interface card](bug-cut-from-the-only-interface-host.md), are open.
 
 **Tests.** `cut_between_two_hosts_suspects_no_last_copy`, `cut_under_light_traffic_fails_no_saved_packet`, `pause_during_a_cut_causes_no_lasting_outage` and `LinkCoverTest`.
+
+**Without the fixes.** Each part was undone alone.
+
+| Part | Tests that fail |
+|---|---|
+| The side that the cluster needs | `cut_leaves_the_host_of_the_only_interface_card`, `cut_leaves_the_host_that_has_both_copies_of_a_partition` |
+| No back-off across a known cut | `cut_under_light_traffic_fails_no_saved_packet`, `pause_during_a_cut_causes_no_lasting_outage` |
+| A card of the serving side rejoins | `pause_during_a_cut_causes_no_lasting_outage`, `two_pauses_during_a_cut_cause_no_lasting_outage` |
+| The side decides between two last copies | None of those. `one_of_two_holders_of_last_copies_goes_only_if_their_cut_lasts` was added, and fails |

@@ -8,6 +8,6 @@
 
 **Fix.** The timeout is a warning only if `status` shows a rebalance.
 
-**Test.** `test_join_fails_if_its_cards_reach_no_service_card`, which fails without the fix.
+**Test.** `test_join_fails_if_its_cards_reach_only_the_controller`, which fails without the fix.
 
 **Cost.** None.

@@ -17,3 +17,5 @@
 **Test.** `path_that_is_too_narrow_for_the_writes_fails_no_saved_packet`, at three rates. On real processes, five runs at 2 to 4 Mbit/s failed no packet.
 
 That test first required that none of its flood's connections is refused. That cannot hold since [a congested stream refuses a flood](bug-flood-delays-writes-of-saved-connections.md): up to half are refused, until 5 s after the failover. `failover_ends_the_delays_and_refusals_while_the_path_stays_narrow` requires that none is from 6 s after the fault on, and that saved packets wait at most 50 ms.
+
+**Without the fix.** `path_that_is_too_narrow_for_the_writes_fails_no_saved_packet` fails at all three rates.

@@ -18,3 +18,5 @@ submission, or much older if a backfill had copied it. The packet was then decid
 **Cost.** One in four million pairs of ingresses still has that distance. Only an identity of the ingress would be exact, at 4 more bytes for each request and 8 for each write. That was not built.
 
 **Test.** `earlier_write_of_another_ingress_is_no_later_packet`.
+
+**Without the fix.** `earlier_write_of_another_ingress_is_no_later_packet` fails with the distance of 2^24, and with the failed attempt's rule.

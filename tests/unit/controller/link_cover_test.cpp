@@ -122,6 +122,18 @@ TEST_F(LinkCoverTest, link_to_a_stalled_card_does_not_switch_the_sides) {
               ElementsAre(5));
 }
 
+TEST_F(LinkCoverTest, one_of_two_holders_of_last_copies_goes_only_if_their_cut_lasts) {
+  add_service_cards("host1", {1, 2});
+  add_service_cards("host2", {3, 4});
+  add_service_cards("host3", {5, 6});
+  assign_partition(0, 1, 5, /*is_replica_complete=*/false);
+  assign_partition(1, 3, 6, /*is_replica_complete=*/false);
+  EXPECT_THAT(fail_links(1, {3}), ElementsAre());
+  EXPECT_THAT(
+      fail_links(1, {}, {{.reporter = 1, .peer = 3, .is_confirmed = true, .is_lasting = true}}),
+      testing::SizeIs(1));
+}
+
 TEST_F(LinkCoverTest, card_that_reaches_no_host_goes_after_a_cut_of_another) {
   add_service_cards("host1", {1, 2});
   add_service_cards("host2", {3, 4});
