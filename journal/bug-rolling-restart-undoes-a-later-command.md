@@ -10,4 +10,6 @@
 
 **Test.** `test_rolling_restart_keeps_a_command_that_began_later`.
 
+**`card restart` during a removal** started the card again, as the same test showed, and the removal then killed it. The restart is now refused (`test_card_that_another_host_removes_is_not_restarted`).
+
 **Cost.** Up to three more queries per card. A command for the very card whose process is being replaced can still be overridden.

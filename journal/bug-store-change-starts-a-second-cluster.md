@@ -17,3 +17,6 @@
 **Rejected.** Keeping the relays' ports. The original `up` would choose others on an empty disk, and the further controllers would have the ids of running cards.
 
 **Without the later fixes.** `test_store_does_not_change_beside_running_peers` fails if `up` does not ask the etcd members. `test_etcd_store_survives_a_start_with_sqlite_and_a_repeated_up` fails if a repeated `up` checks again.
+
+**Open.** An independent test restored the first host's disk from before a store change, while the others ran. `up` takes that for a change and exits with 1, because a datagram does not say which store its sender's cluster uses.
+No record is lost, and the error names the remedy: an empty directory. No fix was tried. `test_disk_from_before_a_store_change_rejoins` is expected to fail.

@@ -14,6 +14,18 @@
 namespace flowring {
 namespace {
 
+/// Runs `start` again if an etcd member has exited. Its peers may reject its data only once they
+/// have a quorum, which is also what the replacement of that member needs.
+void start_with_etcd_retry(const ClusterDirectory& directory, const std::function<void()>& start) {
+  try {
+    start();
+  } catch (const EtcdExitError& error) {
+    if (!directory.list_process_names().empty()) throw;
+    fmt::print(stderr, "warning: starting again: {}\n", error.what());
+    start();
+  }
+}
+
 struct UpArguments {
   ClusterOptions cluster;
   std::string policy_path;
@@ -68,7 +80,8 @@ void run_up_command(UpArguments& arguments, const GlobalOptions& options) {
     cluster.settings.merge(read_settings_file(arguments.settings_path));
   if (!arguments.virtual_node_count.empty())
     cluster.settings["virtual_node_count"] = arguments.virtual_node_count;
-  start_cluster(ClusterDirectory(options.directory), cluster);
+  const ClusterDirectory directory(options.directory);
+  start_with_etcd_retry(directory, [&] { start_cluster(directory, cluster); });
 }
 
 void run_down_command(const GlobalOptions& options, bool skips_wait) {
@@ -147,8 +160,10 @@ void register_join_command(CLI::App& app, GlobalOptions& options) {
   command.get_option("--key-file")->required();
   command.add_option("--weight", arguments->weight, "The weight of each service card")
       ->check(CLI::Range(kMinCardWeight, kMaxCardWeight));
-  command.callback(
-      [arguments, &options] { join_cluster(ClusterDirectory(options.directory), *arguments); });
+  command.callback([arguments, &options] {
+    const ClusterDirectory directory(options.directory);
+    start_with_etcd_retry(directory, [&] { join_cluster(directory, *arguments); });
+  });
 }
 
 void register_down_command(CLI::App& app, GlobalOptions& options) {

@@ -1,10 +1,14 @@
-"""An unfinished `up` is repeated with other options, while hosts that have joined it wait."""
+"""A start that waits for hosts, or follows one with other options."""
 
 import contextlib
+import os
+import shutil
+import signal
 
 import pytest
 
-from cluster import wait_until
+from cluster import is_process_running, wait_until
+from known_issue import check_promise, mark_known_issue
 from unit_hosts import UnitDeployment, finish_commands, start_units
 
 
@@ -73,3 +77,57 @@ def test_hosts_are_removed_by_force_one_after_another_before_a_start(deployment)
         for host in lost_hosts:
             first_host.run("card", "remove", "--force", "--host", host.name)
         finish_commands([command])
+
+
+@pytest.mark.parametrize("is_supervised", [False, True])
+def test_waiting_card_with_the_id_of_a_removed_one_restarts(deployment, is_supervised):
+    first_host, *other_hosts = deployment.hosts
+    start_units(deployment.hosts)
+    first_host.run("card", "remove", 2)
+    for host in deployment.hosts:
+        host.run("down", "--no-wait")
+    options = [] if is_supervised else ["--no-restart"]
+    finish_commands([first_host.start_unit("--no-wait", *options)])
+    pid = first_host.get_pids()["service-card-2"]
+    os.kill(pid, signal.SIGKILL)
+    wait_until(lambda: not is_process_running(pid))
+    commands = [] if is_supervised else [first_host.start("restart", "--crashed")]
+    finish_commands([*(host.start_unit(timeout_s=30) for host in other_hosts), *commands])
+    assert len(first_host.wait_until_balanced()["service_cards"]) == 6
+
+
+@pytest.mark.parametrize("deployment", ["etcd"], indirect=True)
+def test_replaced_etcd_member_starts_with_an_empty_disk_before_the_quorum(deployment):
+    first_host, second_host, third_host = deployment.hosts
+    start_units(deployment.hosts)
+    second_host.cut_power()
+    second_host.replace_disk()
+    start_units([second_host])
+    for host in deployment.hosts:
+        host.run("down", "--no-wait")
+    second_host.replace_disk()
+    commands = [first_host.start_unit(), second_host.start_unit()]
+    wait_until(lambda: "controller-5" in second_host.get_pids())
+    finish_commands([*reversed(commands), third_host.start_unit()])
+
+
+@mark_known_issue("up compares the store with the directory's, not with the running cluster's")
+def test_disk_from_before_a_store_change_rejoins(deployment, tmp_path):
+    first_host, *other_hosts = deployment.hosts
+    finish_commands([first_host.start_unit("--metadata-store=etcd"),
+                     *(host.start_unit() for host in other_hosts)])
+    for host in deployment.hosts:
+        host.run("down", "--no-wait")
+    shutil.copytree(first_host.directory, tmp_path / "backup")
+    first_host.start_arguments.append("--metadata-store=sqlite")
+    start_units(deployment.hosts)
+    first_host.cut_power()
+    first_host.replace_disk(tmp_path / "backup")
+    command = first_host.start_unit()
+    errors = command.communicate()[1]
+    if command.returncode != 0:
+        assert "move it aside" in errors
+        first_host.replace_disk()
+        start_units([first_host])
+    assert first_host.wait_until_balanced()["lost_partition_count"] == 0
+    check_promise(command.returncode == 0, errors)

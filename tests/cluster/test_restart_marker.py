@@ -4,6 +4,8 @@ import signal
 
 import pytest
 
+from cluster import wait_until
+
 
 @pytest.fixture
 def cluster(start_cluster):
@@ -50,3 +52,15 @@ def test_rolling_restart_keeps_a_command_that_began_later(
     assert command.returncode == 0, errors
     cards = cluster.get_status()["interface_cards"]
     assert [card["state"] for card in cards if card["id"] == 6] == states
+
+
+def test_card_that_another_host_removes_is_not_restarted(cluster, create_cluster):
+    host = create_cluster()
+    host.run(*cluster.get_join_arguments(), "--host", "host2", "--service-cards", 0,
+             "--interface-cards", 1)
+    removal = host.start("card", "remove", 6)
+    wait_until(lambda: all(
+        member["leaving"] for member in cluster.get_members() if member["id"] == 6))
+    assert "is not started again" in cluster.run_failing("card", "restart", 6)
+    assert removal.wait() == 0
+    assert all(member["id"] != 6 for member in cluster.get_members())

@@ -8,7 +8,6 @@
 
 #include "admin/http_error.h"
 #include "admin/status_json.h"
-#include "base/text_file.h"
 #include "cli/launcher/etcd.h"
 #include "cli/launcher/host_drain.h"
 #include "cli/launcher/host_join.h"
@@ -317,6 +316,17 @@ json restore_drain(AdminClient& client, CardId id, bool is_by_operator) {
   return client.post("/v1/cards/prepare-restart", request);
 }
 
+/// Returns false while no controller answers, or the log may be that of an earlier start.
+bool is_known_as_removed(const ClusterDirectory& directory, AdminClient& client,
+                         const DaemonConfig& daemon) {
+  if (daemon.role == MemberRole::kController || directory.are_all_ids_provisional()) return false;
+  try {
+    return is_card_removed(client.call_any_controller("/v1/membership"), daemon);
+  } catch (const HttpError& /*error*/) {
+    return false;
+  }
+}
+
 json replace_card(const ClusterDirectory& directory, CardId id, bool keeps_drain) {
   const TimePoint start_time = Clock::now();
   AdminClient client = directory.connect();
@@ -330,7 +340,11 @@ json replace_card(const ClusterDirectory& directory, CardId id, bool keeps_drain
   std::uint64_t drained_record_count = 0;
   FileDescriptor lock = prepare_card_stop(directory, {id}, [&] {
     drained_record_count += drain_for_restart(directory, client, daemon);
-    // The operator may have drained it meanwhile.
+    // The operator may have removed or drained it meanwhile.
+    if (is_known_as_removed(directory, client, daemon)) {
+      throw std::runtime_error(
+          fmt::format("card {} is removed or leaving, so it is not started again", id));
+    }
     is_drained_by_operator =
         keeps_drain &&
         find_member(client.get("/v1/members"), id).value("drained_by_operator", false);
@@ -444,7 +458,9 @@ std::size_t renumber_cards_of_earlier_start(const ClusterDirectory& directory,
     }
     used_ids.insert(daemon.id);
   }
+  const bool are_cards_new = !is_running && directory.are_all_ids_provisional();
   std::erase_if(crashed_cards, [&](const DaemonConfig& card) {
+    if (are_cards_new) return false;  // The log describes other cards with these ids.
     if (has_removal_record(membership, card)) return true;
     const json member = find_member(membership.at("members"), card.id);
     if (member.empty()) return is_card_removed(membership, card);
@@ -459,7 +475,7 @@ std::size_t renumber_cards_of_earlier_start(const ClusterDirectory& directory,
     id = allocate_card_ids(client, crashed_cards.size(), launch);
   } while (used_ids.lower_bound(id) != used_ids.lower_bound(id + crashed_cards.size()));
   const FileDescriptor lock = directory.acquire_lock();
-  if (!is_running) write_text_file(directory.get_provisional_marker_path(), "");
+  if (!is_running) directory.mark_some_ids_provisional();
   // Another command may have started or removed one meanwhile.
   std::erase_if(crashed_cards, [&](const DaemonConfig& card) {
     const std::string name = get_process_name(card);

@@ -60,6 +60,16 @@ fs::path ClusterDirectory::get_provisional_marker_path() const {
   return path_ / kProcessDirectoryName / "provisional-ids";
 }
 
+void ClusterDirectory::mark_some_ids_provisional() const {
+  const fs::path path = get_provisional_marker_path();
+  if (!fs::exists(path)) write_text_file(path, "some\n");
+}
+
+bool ClusterDirectory::are_all_ids_provisional() const {
+  std::error_code error;
+  return fs::file_size(get_provisional_marker_path(), error) == 0 && !error;
+}
+
 void ClusterDirectory::create_directories() const {
   fs::create_directories(path_);
   struct stat status {};

@@ -32,6 +32,10 @@ class ClusterDirectory {
   std::filesystem::path get_restart_marker_path(const std::string& process_name) const;
   /// Exists from when cards start without a running cluster until their ids are final.
   std::filesystem::path get_provisional_marker_path() const;
+  /// Creates that marker beside cards of an earlier start. Keeps an existing one.
+  void mark_some_ids_provisional() const;
+  /// Returns whether the marker covers every card, so that none was a member of an earlier start.
+  bool are_all_ids_provisional() const;
 
   /// Creates the directory and its subdirectories, accessible to their owner alone.
   void create_directories() const;

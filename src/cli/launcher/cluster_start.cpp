@@ -105,10 +105,12 @@ void check_store_change(const ClusterDirectory& directory, const HostState& prev
   // A cluster with a leader sends nothing to a stopped host.
   if (sender.empty()) sender = find_running_peer(directory, previous_state, state);
   if (!sender.empty()) {
-    throw std::runtime_error(fmt::format(
-        "processes of the cluster are still running at address={}: rejoin them with "
-        "--metadata-store {}, or run `down --no-wait` on every host before changing the store",
-        sender, previous_state.uses_etcd ? "etcd" : "sqlite"));
+    throw std::runtime_error(
+        fmt::format("processes of the cluster are still running at address={}: rejoin them with "
+                    "--metadata-store {}, or run `down --no-wait` on every host before changing "
+                    "the store. If this directory is a backup from before the cluster changed its "
+                    "store, move it aside and repeat `up` with --key-file",
+                    sender, previous_state.uses_etcd ? "etcd" : "sqlite"));
   }
 }
 

@@ -363,8 +363,10 @@ void Launch::check_processes() const {
   for (const auto& [name, process] : processes_) {
     if (!is_running(process)) {
       const std::filesystem::path log_path = directory_.get_log_path(name);
-      throw ProcessExitError(fmt::format("{} exited; {} ends with: {}", name, log_path.string(),
-                                         read_last_line(log_path)));
+      const std::string message = fmt::format("{} exited; {} ends with: {}", name,
+                                              log_path.string(), read_last_line(log_path));
+      if (name.starts_with("etcd")) throw EtcdExitError(message);
+      throw ProcessExitError(message);
     }
   }
 }

@@ -27,6 +27,12 @@ class ProcessExitError : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
+/// An etcd member of a Launch has exited.
+class EtcdExitError : public ProcessExitError {
+ public:
+  using ProcessExitError::ProcessExitError;
+};
+
 /// A wait of a Launch has reached its timeout.
 class WaitTimeoutError : public std::runtime_error {
  public:

@@ -144,11 +144,13 @@ class Supervisor {
           client_.call_any_controller("/v1/leader", {}, kMemberQueryTimeout);
       phase = leadership.at("start_phase");
       std::vector<DaemonConfig> cards = directory_.load_daemon_configs();
+      // Until the start, the log describes other cards with these ids.
+      const bool are_cards_new = phase != "started" && directory_.are_all_ids_provisional();
       std::erase_if(cards, [&](const DaemonConfig& card) {
         const std::string name = get_process_name(card);
         return std::ranges::count(card_names, name) == 0 ||
                !std::filesystem::exists(directory_.get_pid_path(name)) ||
-               (processes_.at(name).was_removed |= has_left(membership, card));
+               (processes_.at(name).was_removed |= !are_cards_new && has_left(membership, card));
       });
       const bool is_later_start =
           phase == "started" && leadership.at("start_generation") > state_.start_generation;
