@@ -17,4 +17,6 @@ It does neither that nor a renumbering if its controller belongs to another runn
 
 **Open.** A waiting host that is cut off during the check keeps its record limit. With `--no-restart`, a cut-off peer keeps its controller until `restart --crashed`.
 
+**Failed attempt.** At first only the controller's own answer counted. If the supervisor had just given it a provisional host's new id, it knew no cluster, and stayed. A local card among the leader's members now suffices.
+
 **Rejected.** Restarting the waiting cards with the new configuration: the start can come in between, and they would then hold records.

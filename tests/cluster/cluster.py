@@ -148,8 +148,11 @@ class Cluster:
 
     def get_pids(self):
         """Returns this host's pids by process name, such as service-card-1 or etcd-2."""
-        paths = (self.directory / "processes").glob("*.pid")
-        return {path.stem: int(path.read_text().split()[0]) for path in paths}
+        pids = {}
+        for path in (self.directory / "processes").glob("*.pid"):
+            with contextlib.suppress(FileNotFoundError):  # A command may be deleting it.
+                pids[path.stem] = int(path.read_text().split()[0])
+        return pids
 
     def get_host_state(self):
         return json.loads((self.directory / "host.json").read_text())

@@ -544,7 +544,7 @@ def test_forced_removal_before_a_start_spares_daemons_with_reused_ids(deployment
         commands = [first_host.start_unit(), third_host.start_unit()]
         wait_until(lambda: all("interface-card-" in " ".join(
             name for name, pid in other.get_pids().items() if is_process_running(pid))
-            for other in (first_host, third_host)))
+            and (other.directory / "client.toml").exists() for other in (first_host, third_host)))
         host.run("card", "remove", "--force", "--host", lost_host.name)
         finish_commands(commands)
         assert count_cards_by_host(deployment) == [first_host.service_card_count + 1, 0, 3]

@@ -183,6 +183,15 @@ void apply_start_outcome(const ClusterDirectory& directory, const HostState& sta
   remove_stale_members(directory, state, client, launch);
 }
 
+/// Returns whether a process of this host is one of `members`, so that the host is in that cluster.
+bool has_member_daemon(const ClusterDirectory& directory, const json& members) {
+  return std::ranges::any_of(directory.load_daemon_configs(), [&](const DaemonConfig& daemon) {
+    const json member = find_member(members, daemon.id);
+    return member.value("host", "") == daemon.address.host &&
+           member.at("pid") == read_pid_file(directory.get_pid_path(get_process_name(daemon))).pid;
+  });
+}
+
 /// Returns whether this host's controller belongs to no running cluster but that of `generation`.
 bool is_controller_dispensable(const HostState& state, const ClusterKey& key,
                                std::uint64_t generation) {
@@ -273,7 +282,10 @@ std::uint64_t renumber_controller_of_earlier_start(const ClusterDirectory& direc
       const bool is_peer = std::ranges::count(source.controllers, state.address.ip_address,
                                               &NodeAddress::ip_address) != 0;
       // That leader may be a second cluster's, while this controller still serves the first.
-      if (!is_peer && !is_controller_dispensable(state, key, reply.at("start_generation"))) break;
+      if (!is_peer && !has_member_daemon(directory, members) &&
+          !is_controller_dispensable(state, key, reply.at("start_generation"))) {
+        break;
+      }
       FileDescriptor lock = directory.acquire_lock();
       if (directory.load_host_state().start_generation != state.start_generation) break;
       Launch launch(directory, state, kSupervisorTimeoutSeconds);

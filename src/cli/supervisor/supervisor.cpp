@@ -243,9 +243,9 @@ void run_supervisor(const ClusterDirectory& directory, const std::string& own_na
       refresh_client_config(directory);
       try {
         const HostState state = directory.load_host_state();
-        poll_start_conflict(directory, state);
         checked_generation =
             renumber_controller_of_earlier_start(directory, state, checked_generation);
+        poll_start_conflict(directory, directory.load_host_state());
       } catch (const std::exception& error) {
         spdlog::error("cannot rejoin the running cluster: {}", error.what());
       }
