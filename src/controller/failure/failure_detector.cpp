@@ -55,7 +55,10 @@ void FailureDetector::handle_overdue_report(NodeId reporter, NodeId peer, TimePo
   if (!verifier_.is_behind_cut(reporter, peer)) {
     rejoin_policy_.record_overdue_report(reporter, now);
   }
-  verifier_.handle_overdue_report(reporter, peer, now);
+  // While one slow part is out, another keeps its load, and so its long duty cycles.
+  const bool is_peer_slow = slow_card_monitor_.has_recurring_backlog(peer, now) &&
+                            std::ranges::any_of(state_.get_members(), is_suspected_for_slowness);
+  verifier_.handle_overdue_report(reporter, peer, is_peer_slow, now);
 }
 
 void FailureDetector::handle_own_stall(Duration stall_duration, TimePoint now) {

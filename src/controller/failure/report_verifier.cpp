@@ -8,7 +8,8 @@
 
 namespace flowring {
 
-void ReportVerifier::handle_overdue_report(NodeId reporter, NodeId peer, TimePoint now) {
+void ReportVerifier::handle_overdue_report(NodeId reporter, NodeId peer, bool is_peer_slow,
+                                           TimePoint now) {
   OverdueLink& link = links_.try_emplace({reporter, peer}, OverdueLink{now}).first->second;
   if (is_stale(link, now)) {
     link = {now};
@@ -17,7 +18,7 @@ void ReportVerifier::handle_overdue_report(NodeId reporter, NodeId peer, TimePoi
 
   start_probe(reporter, now);
   Probe& probe = start_probe(peer, now);
-  const bool is_credible = state_.is_reachable(reporter) &&
+  const bool is_credible = !is_peer_slow && state_.is_reachable(reporter) &&
                            replies_[peer].last_time < now - state_.get_settings().suspicion_timeout;
   if (!is_credible || probe.report_time) {
     return;

@@ -30,8 +30,9 @@ class ReportVerifier {
         channel_(channel),
         read_process_state_(std::move(read_process_state)) {}
 
-  /// `reporter` must be a live member, and `peer` another, unsuspected one.
-  void handle_overdue_report(NodeId reporter, NodeId peer, TimePoint now);
+  /// `reporter` must be a live member, and `peer` another, unsuspected one. With `is_peer_slow`,
+  /// its backlog explains the report, so its probe gets the whole `suspicion_timeout`.
+  void handle_overdue_report(NodeId reporter, NodeId peer, bool is_peer_slow, TimePoint now);
   void handle_probe_reply(NodeId sender, std::uint64_t probe_id, TimePoint now);
   /// Extends the probes after `stall_duration`, in which the controller did not run.
   void handle_own_stall(Duration stall_duration);
