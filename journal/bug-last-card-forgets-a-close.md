@@ -21,7 +21,9 @@ The first version compared it with the record's last write. An independent test 
 
 **Cost.** The manual no longer promises that this card changes no state. A policy load waits until its copy is complete.
 
-**What remains.** Write numbers are kept for 16,384 classes of keys, so a saved half-open record counts as unsaved if its class had an opening, and its partition a write, in flight at the failure.
-An independent test measured 0.8% of the handshakes with 500 other SYNs in flight, and 7% with 4,000 (`connection_stays_saved_if_another_key_of_its_class_was_in_flight`, expected to fail). An exact fix needs the keys of the unacknowledged openings.
-`close_on_the_last_card_survives_its_death` is expected to fail. No rule passes it and also accepts the close, because no second card can store that.
+**Other keys' openings.** Those write numbers were kept for 16,384 classes of keys, so a saved half-open record counted as unsaved if its class had an opening in flight at the failure.
+An independent test measured 0.8% of the handshakes with 500 other SYNs in flight, and 7% with 4,000. The `OpeningLog` now has the flows of a card's last 65,536 openings, in 1 MB, so the answer is exact unless more are in flight
+(`connection_stays_saved_if_another_key_of_its_class_was_in_flight`).
+
+**What remains.** `close_on_the_last_card_survives_its_death` is expected to fail. No rule passes it and also accepts the close, because no second card can store that.
 A SYN on a closing record, and a SYN-ACK after a SYN on an open one, can start another connection, so even a duplicate is refused. A [packet that timed out can act later](bug-timed-out-packet-acts-later.md).

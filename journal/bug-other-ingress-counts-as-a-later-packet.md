@@ -7,16 +7,16 @@
 **Cause.** A write counted as that of a later packet if its number was less than 2^24 ahead, which holds for one in 256 pairs of ingresses. It could also be up to 4 ms older than the
 submission, or much older if a backfill had copied it. The packet was then decided on the state before that write. The simulator's few ingresses have numbers that lie far apart.
 
-**Fix.** The distance must be below 1,024, which is 16 batches.
+**First fix.** The distance had to be below 1,024, which is 16 batches. One in four million pairs of ingresses still had that distance, and a datagram that wrote nothing was decided anew after an opposite one that its ingress had sent over 16 batches later.
+An independent test showed that with one paused service card: 25% of the flows got `new`, `established`, `established` for two queries and a reply. It gets none now.
 
 **Failed attempt.** Allowing the old distance for a write that followed the submission still dropped 6 of 1,024 replies in 2 of 5 runs, probably because
 [the wait can be overestimated](bug-packet-is-dated-before-its-submission.md).
 
-**What is left.** A datagram that wrote nothing is decided anew after an opposite one that its ingress sent over 16 batches later:
-`later_write_of_a_busy_ingress_is_recognized` is expected to fail.
+**Fix.** Numbers have 64 bits, and the distance may be up to 2^32. The ingresses of one client are further apart. Those of two clients are not with a probability of 2^-32, which is also that of equal flow tags.
 
-**Cost.** One in four million pairs of ingresses still has that distance. Only an identity of the ingress would be exact, at 4 more bytes for each request and 8 for each write. That was not built.
+**Cost.** 4 more bytes for each request and result, and 8 for each client batch. The wire protocol changes. With [the policy's version](bug-three-seeds-give-a-wrong-udp-verdict.md), a logged result takes 42 bytes instead of 29, so a log of the same size holds a third fewer.
 
-**Test.** `earlier_write_of_another_ingress_is_no_later_packet`.
+**Tests.** `earlier_write_of_another_ingress_is_no_later_packet`, and `later_write_of_a_busy_ingress_is_recognized`, which was an expected failure.
 
-**Without the fix.** `earlier_write_of_another_ingress_is_no_later_packet` fails with the distance of 2^24, and with the failed attempt's rule.
+**Without the first fix.** `earlier_write_of_another_ingress_is_no_later_packet` failed with the distance of 2^24, and with the failed attempt's rule.

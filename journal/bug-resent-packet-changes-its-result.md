@@ -29,8 +29,10 @@ and the guesses for challenge ACKs, deletions and loads are gone. The design had
 | An incomplete owner held a re-sent lookup | Later lookups overtook it (seeds 9018203, 9018900 and 9019024) |
 | Only writes that changed the record had a result | `rule_6_resent_miss_overrides_its_first_attempt` got `timeout`, because a retired copy had a result of the packet and the owner none |
 
-**What is left.** Without its result, a payload that changes no state is decided anew, so a flow's first datagram can get `established` for `new`:
-`first_datagram_keeps_its_reason_after_its_result_is_gone` is expected to fail, and the checker excuses a payload that has waited for `max_hold_ms` (seed 9004298). A re-sent TCP segment of a steady record skips the log, so it counts as a
+**Without a result,** a payload that changed no state was decided anew, so a flow's first datagram could get `established` for `new`. [A time in the record](bug-three-seeds-give-a-wrong-udp-verdict.md) has fixed that
+(`first_datagram_keeps_its_reason_after_its_result_is_gone`), and the checker no longer excuses a payload that has waited for `max_hold_ms`.
+
+**What is left.** A re-sent TCP segment of a steady record skips the log, so it counts as a
 duplicate on the wire. A declared loss also loses the results (seed 21769). Giving `timeout` to every older packet then was tried, and failed
 `retired_copy_survives_the_death_of_the_last_card_during_its_backfill`.
 
@@ -43,4 +45,4 @@ duplicate on the wire. A declared loss also loses the results (seed 21769). Givi
 - A FIN, an RST and an SCTP control chunk take one request and one write again, instead of two.
 
 **Tests.** Seven tests of `InterleavedResendTest` were expected failures. `WriteResultTest` takes a result through a failover, a move and a merge, and
-past its retention. `ResultLogTest` covers the bounds.
+past its retention or an overflow in a flood. `ResultLogTest` covers the bounds.

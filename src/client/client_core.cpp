@@ -19,9 +19,9 @@ bool is_session_message(ByteSpan bytes) {
 }
 
 /// Multiples of the golden ratio lie far apart, also for consecutive arguments.
-std::uint32_t get_first_packet_number(std::uint64_t seed, std::size_t ingress_index) {
+std::uint64_t get_first_packet_number(std::uint64_t seed, std::size_t ingress_index) {
   constexpr std::uint64_t kGoldenRatio = 0x9E3779B97F4A7C15;
-  return (seed * ClientCore::kMaxIngressCount + ingress_index) * kGoldenRatio >> 32U;
+  return (seed * ClientCore::kMaxIngressCount + ingress_index) * kGoldenRatio;
 }
 
 }  // namespace

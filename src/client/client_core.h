@@ -106,7 +106,7 @@ class ClientCore final : public StateMachine,
     /// The session that was last sent a batch; nullptr if the next batch may go to any.
     const IngressSession* session = nullptr;
     std::size_t sent_batch_count = 0;
-    std::uint32_t numbered_batch_count = 0;
+    std::uint64_t numbered_batch_count = 0;
     bool is_active = false;
   };
 

@@ -54,6 +54,8 @@ struct RecordValue {
   /// kListedFlag: a load created the record, and no packet has opened or closed its connection
   /// since. Each change is a write.
   static constexpr std::uint8_t kListedFlag = 0x04;
+  /// kChangeTimeFlag: only in kUnreplied and kReplied, and not for TCP. See get_change_age_ms().
+  static constexpr std::uint8_t kChangeTimeFlag = 0x08;
   /// kFixedAckFlag: each change of `max_ack` is a write.
   static constexpr std::uint8_t kFixedAckFlag = 0x10;
   /// kRestartedTimerFlag: `last_seen_ms` is the time of a failover, not of a packet. Together with
@@ -81,6 +83,10 @@ struct RecordValue {
   /// The idle time at which a record with a deadline expires. It exceeds every idle timeout.
   static constexpr std::uint32_t kDeadlineIdleMs = 1U << 31U;
 
+  /// The bits of `max_ack[0]` that hold the time of a change. The next bit is set, so the steady
+  /// path takes the `sequence` of a datagram for an old acknowledgement number.
+  static constexpr std::uint32_t kChangeTimeMask = (1U << 28U) - 1;
+
   /// The highest acknowledgement number seen, indexed by Request::is_reversed(). Every write
   /// carries it, but most changes cause none: see get_ack_range_size().
   std::array<std::uint32_t, 2> max_ack;
@@ -104,6 +110,20 @@ struct RecordValue {
   /// No packet restarts the timer of a fragment record, so it needs no kExactAgeFlag.
   bool has_exact_age() const {
     return (shared_flags & kExactAgeFlag) != 0 || state == RecordState::kFragment;
+  }
+
+  bool has_change_time() const {
+    return (state == RecordState::kUnreplied || state == RecordState::kReplied) &&
+           (local_flags & kChangeTimeFlag) != 0;
+  }
+  /// Returns the time since the flow was created or first replied, modulo three days. Requires
+  /// has_change_time().
+  std::uint32_t get_change_age_ms(std::uint32_t now_ms) const {
+    return (now_ms - max_ack[0]) & kChangeTimeMask;
+  }
+  void set_change_time(std::uint32_t time_ms) {
+    max_ack[0] = (time_ms & kChangeTimeMask) + kChangeTimeMask + 1;
+    local_flags |= kChangeTimeFlag;
   }
 
   void mark_exact_age() {

@@ -13,8 +13,11 @@ namespace flowring {
 
 /// What a copy keeps of a packet that wrote its record, for the packet's later attempts (rule 18).
 struct WriteResult {
+  static constexpr unsigned kPolicyVersionBitCount = 23;
+  static constexpr std::uint32_t kPolicyVersionMask = (1U << kPolicyVersionBitCount) - 1;
+
   /// Equal in all attempts of the packet. See PacketNumbers.
-  std::uint32_t packet_number;
+  std::uint64_t packet_number;
   Verdict verdict;
   /// The copy cannot tell whether its entry has the write.
   bool is_indeterminate : 1 = false;
@@ -22,6 +25,10 @@ struct WriteResult {
   RecordState previous_state : 7 {};
   std::uint8_t previous_shared_flags = 0;
   std::uint8_t previous_local_flags = 0;
+  std::uint32_t previous_device_path_id : 8 = 0;
+  /// Of the policy that decided the packet. See Policy::filters_established() and TrackerRules.
+  std::uint32_t filters_established : 1 = 0;
+  std::uint32_t policy_version : kPolicyVersionBitCount = 0;
 };
 
 struct LoggedResult {
@@ -32,7 +39,7 @@ struct LoggedResult {
   WriteResult result;
 };
 
-static_assert(sizeof(WriteResult) == 8 && sizeof(LoggedResult) == 16);
+static_assert(sizeof(WriteResult) == 16 && sizeof(LoggedResult) == 24);
 
 /// Tells the flows of one partition apart.
 inline std::uint32_t get_flow_tag(const FlowId& id) { return id.words[1]; }
@@ -52,8 +59,16 @@ struct EarlierAttempts {
   std::optional<Verdict> verdict;
   /// Without a `verdict`: one of them may have written all the same.
   bool is_indeterminate = false;
+  /// The flow may have a write since the first attempt, of this packet or a later one, that has
+  /// no usable result in the log.
+  bool may_lack_results = false;
+  /// No attempt is older.
+  std::uint32_t max_age_ms = 0;
   /// The first write of the flow by a later packet of the same ingress.
   std::optional<WriteResult> next_write;
+  /// The writes of other ingresses that directly precede it, newest first, as far as they are known
+  /// to follow the submission.
+  std::vector<WriteResult> concurrent_writes;
 };
 
 /// The results of the latest writes to all copies of one card, in bounded memory. Times are
@@ -65,14 +80,16 @@ class ResultLog {
   void set_retention_ms(std::uint32_t retention_ms) { retention_ms_ = retention_ms; }
   std::size_t get_size() const { return entries_.size(); }
 
-  /// Also discards the oldest results, if they exceed the retention or `max_count`.
-  void add_result(ResultChain& chain, const LoggedResult& result, std::uint32_t now_ms);
+  /// Also discards the oldest results, if they exceed the retention or `max_count`. `is_copied`
+  /// says that the result comes from a backfill or a merge, so its write can have any age.
+  void add_result(ResultChain& chain, const LoggedResult& result, std::uint32_t now_ms,
+                  bool is_copied = false);
   /// Notes that results which are `age_ms` or older may be missing from `chain`.
   static void add_gap(ResultChain& chain, std::uint32_t age_ms, std::uint32_t now_ms);
 
   /// Searches for a packet that was submitted `wait_ms` ago.
   EarlierAttempts find_attempts(const ResultChain& chain, std::uint32_t flow_tag,
-                                std::uint32_t packet_number, std::uint32_t wait_ms,
+                                std::uint64_t packet_number, std::uint32_t wait_ms,
                                 std::uint32_t now_ms) const;
 
   /// Appends the results that are at most `max_age_ms` old to `output`, oldest first. Returns the
@@ -88,9 +105,10 @@ class ResultLog {
     /// To the chain's previous result: 0 if there is none. Saturates.
     std::uint32_t previous_distance;
     std::uint32_t previous_time_ms;
+    bool is_copied;
   };
 
-  /// As export_results(), but calls `visit(logged, age_ms)`, newest first.
+  /// As export_results(), but calls `visit(entry, age_ms)`, newest first.
   template <typename Visitor>
   std::optional<std::uint32_t> visit_results(const ResultChain& chain, std::uint32_t max_age_ms,
                                              std::uint32_t now_ms, const Visitor& visit) const;

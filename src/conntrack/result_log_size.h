@@ -7,11 +7,11 @@
 namespace flowring {
 
 /// Of one entry of a ResultLog, with its share of the container.
-inline constexpr std::size_t kBytesPerLoggedResult = 29;
+inline constexpr std::size_t kBytesPerLoggedResult = 42;
 
 /// Returns the limit of a card's ResultLog. The log grows only with the rate of writes.
 constexpr std::size_t compute_max_result_count(std::uint64_t record_limit) {
-  return std::clamp<std::size_t>(record_limit / 8, 1U << 19U, 1U << 23U);
+  return std::clamp<std::size_t>(record_limit / 12, 360'000, 5'800'000);
 }
 
 }  // namespace flowring

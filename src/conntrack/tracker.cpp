@@ -235,6 +235,16 @@ class PacketDecider {
     decision_.change = existing != nullptr ? RecordChange::kWrite : RecordChange::kCreate;
     decision_.device_path_id = path_id_;
     decision_.is_new_record = true;
+    record_change_time();
+  }
+
+  /// Rule 18: the result of the packet's write may be gone when the packet is re-sent.
+  void record_change_time() {
+    RecordValue& value = decision_.value;
+    if ((value.state == RecordState::kUnreplied || value.state == RecordState::kReplied) &&
+        key_.protocol != ip_protocol::kTcp) {
+      value.set_change_time(now_ms_);
+    }
   }
 
   PolicyMatch find_rule(TrackingState state) const {
@@ -508,6 +518,7 @@ class PacketDecider {
       }
       value.shared_flags |= is_aborted(value) ? 0 : RecordValue::kReplySeenFlag;
       value.state = value.state == RecordState::kUnreplied ? RecordState::kReplied : value.state;
+      record_change_time();
     }
     apply_policy(TrackingState::kEstablished, Reason::kEstablished);
     if (is_steady()) {

@@ -259,10 +259,10 @@ class ServiceCard::Implementation final : public MemberAgent::Listener {
       executor_.schedule_retry();
     }
     peers_.handle_stream_header(peer, *header, items, now);
-    if (peer.backlog.has_standing_queue() && peers_.find_queueing_delay(peer.node_id))
+    // A suspected card gets no further writes, so refusals would not shorten its queue.
+    if (peer.backlog.has_standing_queue() && state_.is_reachable(peer.node_id) && peers_.find_queueing_delay(peer.node_id))
         [[unlikely]] {
-      backlog_.record_congested_network(peer.backlog.is_queue_caused_by(
-          peer.sent_create_count - peer.credit.received_count, peer.stream));
+      backlog_.record_congested_network(peer.backlog.is_queue_caused_by_openings(peer.stream));
     }
     output_commit_.release_verdicts(peer.index);
     return true;

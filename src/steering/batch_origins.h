@@ -27,7 +27,7 @@ class BatchOrigins {
   TimePoint get_submission_time(PendingPacket packet) const {
     return origins_[packet.get_batch_index()].submission_time;
   }
-  std::uint32_t get_packet_number(PendingPacket packet) const {
+  std::uint64_t get_packet_number(PendingPacket packet) const {
     return origins_[packet.get_batch_index()].numbers.get_number(packet.get_offset());
   }
 

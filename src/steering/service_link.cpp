@@ -103,7 +103,7 @@ bool ServiceLink::send_requests(Context& context, TimePoint now) {
   std::byte* end = context.pool.write_requests(packets, remainders_.get_expansion(),
                                                &message[sizeof(RequestsHeader)]);
   const bool has_device_paths = (context.request_flags & RequestsHeader::kDevicePathsFlag) != 0;
-  const std::size_t added_size = sizeof(std::uint32_t) +
+  const std::size_t added_size = sizeof(std::uint64_t) +
                                  (has_device_paths ? sizeof(DevicePathId) : 0) +
                                  (has_waits ? sizeof(std::uint16_t) : 0);
   if (end - message.data() + packet_count * added_size > message.size()) [[unlikely]] {

@@ -54,8 +54,9 @@ struct ClientHeader {
   std::int64_t submission_ns = INT64_MAX;
   /// The time since then, on the client's clock.
   std::int32_t wait_ms = 0;
+  std::uint32_t reserved = 0;
   /// See PacketNumbers.
-  std::uint32_t first_number = 0;
+  std::uint64_t first_number = 0;
   std::uint64_t number_mask = UINT64_MAX;
 };
 
@@ -108,7 +109,7 @@ struct SessionHeader {
   std::uint32_t reserved = 0;
 };
 
-static_assert(sizeof(ClientHeader) == 56 && sizeof(SessionHeader) == 32);
+static_assert(sizeof(ClientHeader) == 64 && sizeof(SessionHeader) == 32);
 
 /// The common verdict of one or more packets of a batch.
 struct VerdictGroup {

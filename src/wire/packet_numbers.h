@@ -8,9 +8,9 @@
 namespace flowring {
 
 /// The numbers of a batch's packets, which identify them in all attempts (rule 18). Those of one
-/// ingress increase in submission order, modulo 2^32, from a pseudorandom start.
+/// ingress increase in submission order, from a pseudorandom start that identifies the ingress.
 struct PacketNumbers {
-  std::uint32_t get_number(std::uint32_t offset) const {
+  std::uint64_t get_number(std::uint32_t offset) const {
     return first + std::countr_zero(_pdep_u64(std::uint64_t{1} << offset, mask));
   }
   /// Drops the packets whose offset is not in `packet_mask`, and closes the gaps.
@@ -18,7 +18,7 @@ struct PacketNumbers {
 
   /// Bit i: the batch has the packet with the number `first` + i.
   std::uint64_t mask = UINT64_MAX;
-  std::uint32_t first = 0;
+  std::uint64_t first = 0;
 };
 
 }  // namespace flowring

@@ -24,7 +24,7 @@ inline constexpr Verdict kLateReply{0xF3};
 inline constexpr Verdict kRemainderNeededReply{0xF4};
 
 /// kRequests. Followed by the columns of `count` requests (packet/request_columns.h), and then
-/// by the number of each request's packet (PacketNumbers), 4 bytes without alignment.
+/// by the number of each request's packet (PacketNumbers), 8 bytes without alignment.
 struct RequestsHeader {
   /// A bit of `header.flags`: the clients' packets keep queueing for the interface card.
   static constexpr std::uint8_t kBacklogFlag = 1;

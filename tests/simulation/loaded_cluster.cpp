@@ -83,6 +83,13 @@ void LoadedCluster::start_flood(double packets_per_second) {
   }
 }
 
+void LoadedCluster::start_reset_flood(double packets_per_second, std::uint32_t tuple_count) {
+  for (LoadClient& client : clients_) {
+    client.start_reset_flood(packets_per_second / static_cast<double>(clients_.size()),
+                             tuple_count / clients_.size());
+  }
+}
+
 LoadReport LoadedCluster::take_report(const std::string& excluded_host) {
   LoadReport total;
   for (LoadClient& client : clients_) {

@@ -27,6 +27,7 @@ class LoadedCluster {
   void set_packet_rate(double packets_per_second);
   /// See LoadClient::start_flood().
   void start_flood(double packets_per_second);
+  void start_reset_flood(double packets_per_second, std::uint32_t tuple_count);
   /// Returns the results since the last call, without those of the client on `excluded_host`.
   LoadReport take_report(const std::string& excluded_host = {});
   /// Requires that all faults have ended.

@@ -164,8 +164,8 @@ MUTATIONS = {
     "idle_acknowledgement_write": Edit(
         "service/maintenance/expiry_sweeper.cpp", "idle_ms >= kAckReplicationAgeMs", "false"),
     "own_write_number": Edit(
-        "service/replication/replicator.h", ".any_write = partition.get_last_write_number();",
-        ".any_write = 0;"),
+        "service/replication/replicator.h", "size()] = partition.get_last_write_number();",
+        "size()] = 0;"),
     "replica_timer_restart": Edit(
         "service/replication/lease_fences.cpp", "partition->get_role() == PartitionRole::kOwner",
         "true"),

@@ -40,7 +40,7 @@ class MapTracker {
   /// A packet that may be re-sent needs a `packet_number`.
   template <typename Address>
   Decision apply_descriptor(const Descriptor<Address>& descriptor,
-                            std::optional<std::uint32_t> packet_number = {}) {
+                            std::optional<std::uint64_t> packet_number = {}) {
     const Request<Address> request = hasher.make_request(descriptor);
     const std::string key_bytes(reinterpret_cast<const char*>(&request.id), sizeof request.id);
     const auto iterator = records.find(key_bytes);
@@ -57,8 +57,11 @@ class MapTracker {
         revise_decision(request, attempts, value, get_rules(), now_ms, path_ids, decision);
       }
       if (decision.change > RecordChange::kLocal) {
-        log_.add_result(
-            chain_, {flow_tag, 0, make_write_result(*packet_number, value, decision.verdict)}, 0);
+        log_.add_result(chain_,
+                        {flow_tag, 0,
+                         make_write_result(*packet_number, value, path_ids.record, decision.verdict,
+                                           get_rules())},
+                        0);
       }
     }
     if (decision.change != RecordChange::kNone && decision.change != RecordChange::kAwaitFragment) {

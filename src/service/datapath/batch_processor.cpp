@@ -111,7 +111,7 @@ bool BatchProcessor::add_batch(const InboundMessage& message, TimePoint now) {
     return false;
   }
   const std::byte* packet_numbers =
-      reader.read_array<std::byte>(header->count * sizeof(std::uint32_t)).data();
+      reader.read_array<std::byte>(header->count * sizeof(std::uint64_t)).data();
   const DevicePathId* device_path_ids =
       (header->header.flags & RequestsHeader::kDevicePathsFlag) != 0
           ? reader.read_array<DevicePathId>(header->count).data()
@@ -362,7 +362,7 @@ template <typename Address>
     staged->origin.target.index = static_cast<std::uint16_t>(index);
     staged->origin.target.is_counted = is_counted_packet(staged->request.get_kind());
     std::memcpy(&staged->origin.packet_number,
-                batch->packet_numbers + index * sizeof(std::uint32_t), sizeof(std::uint32_t));
+                batch->packet_numbers + index * sizeof(std::uint64_t), sizeof(std::uint64_t));
     if (batch->device_path_ids != nullptr) {
       staged->origin.device_path_id = batch->device_path_ids[index];
     }

@@ -20,7 +20,7 @@ struct RequestOrigin {
   /// to_tick_ms() of when a client submitted the packet.
   std::uint32_t submission_ms = 0;
   /// See PacketNumbers.
-  std::uint32_t packet_number = 0;
+  std::uint64_t packet_number = 0;
 };
 
 struct HeldRequest {

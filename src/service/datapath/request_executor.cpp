@@ -41,6 +41,20 @@ bool opens_unsaved_connection(PacketKind kind, const RecordValue& before, bool i
   return !continues_connection && is_handshake_step(kind, before, decision.value);
 }
 
+template <typename Address>
+DevicePathId get_record_path_id(const StagedRequest<Address>& staged) {
+  return staged.slot->is_empty()
+             ? DevicePathId{0}
+             : staged.partition->get_table(kIsIpv6<Address>).get_device_path_id(*staged.slot);
+}
+
+/// Call before the write.
+template <typename Address>
+WriteResult make_result(const StagedRequest<Address>& staged, const TrackerRules& rules) {
+  return make_write_result(staged.origin.packet_number, staged.slot->value,
+                           get_record_path_id(staged), staged.decision.verdict, rules);
+}
+
 }  // namespace
 
 bool RequestExecutor::acquire_authority(const Partition& partition, TimePoint now) {
@@ -331,8 +345,7 @@ template <typename Address>
   if (decision.change == RecordChange::kWrite && has_write_result(kind)) {
     store_.get_result_log().add_result(
         partition.get_results(),
-        {get_flow_tag(request.id), partition.get_term(),
-         make_write_result(staged.origin.packet_number, slot.value, decision.verdict)},
+        {get_flow_tag(request.id), partition.get_term(), make_result(staged, policy_.get_rules())},
         to_tick_ms(now));
   }
   const KeyRemainder remainder = get_remainder(request.key);
@@ -351,7 +364,7 @@ template <typename Address>
   Partition& partition = *staged.partition;
   const Slot& slot = *staged.slot;
   const std::uint32_t now_ms = to_tick_ms(now);
-  const EarlierAttempts attempts = store_.get_result_log().find_attempts(
+  EarlierAttempts attempts = store_.get_result_log().find_attempts(
       partition.get_results(), get_flow_tag(request.id), origin.packet_number,
       now_ms - origin.submission_ms, now_ms);
   // A merge can still bring the result. Later payloads and lookups would overtake one that waited.
@@ -359,10 +372,9 @@ template <typename Address>
       !is_lookup(request.get_kind())) {
     return hold_request(staged, HoldState::kAwaitingEntry);
   }
-  const DevicePathIds path_ids{
-      origin.device_path_id, slot.is_empty()
-                                 ? DevicePathId{0}
-                                 : partition.get_table(kIsIpv6<Address>).get_device_path_id(slot)};
+  // A write of rule 9 brings an entry without the results of its earlier writes.
+  attempts.may_lack_results |= !partition.is_complete();
+  const DevicePathIds path_ids{origin.device_path_id, get_record_path_id(staged)};
   revise_decision(request, attempts, slot.value, policy_.get_rules(), now_ms, path_ids,
                   staged.decision);
   return std::nullopt;
@@ -500,8 +512,7 @@ Verdict RequestExecutor::write_record(const StagedRequest<Address>& staged, Time
   const bool opens_connection =
       decision.is_new_record || (get_phase(decision.value) == ConnectionPhase::kOpening &&
                                  get_phase(staged.slot->value) != ConnectionPhase::kOpening);
-  const WriteResult result =
-      make_write_result(staged.origin.packet_number, staged.slot->value, decision.verdict);
+  const WriteResult result = make_result(staged, policy_.get_rules());
   // The write of rule 6 or 9 overrides a retired copy's effect of the packet, and so its result.
   // Thousands of concurrent packets of one flow would make each other's searches quadratic.
   const bool overrides_result =

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstddef>
 #include <cstdint>
@@ -93,6 +94,7 @@ constexpr ItemHeader make_item_header(ItemType type, PartitionId partition, Ring
 struct EntryItem {
   ItemHeader header;
   FlowId id;
+  /// Holds an age in place of the time of RecordValue::has_change_time().
   std::array<std::uint32_t, 2> max_ack{};
   std::uint32_t idle_ms = 0;
   RecordState state : 5 {};
@@ -109,6 +111,9 @@ struct EntryItem {
                 sizeof value);
     // Two clocks tick at different moments; rounding the age down keeps expiry from being early.
     idle_ms = age_ms - static_cast<std::uint32_t>(age_ms != 0);
+    if (value.has_change_time()) {
+      max_ack[0] = std::max(value.get_change_age_ms(now_ms), 1U) - 1;
+    }
     local_flags = value.local_flags & RecordValue::kCarriedFlags;
     device_path_id = static_cast<std::uint8_t>(path_id);
   }
@@ -117,6 +122,9 @@ struct EntryItem {
                 sizeof value);
     value.last_seen_ms = now_ms - idle_ms;
     value.policy_generation = policy_generation;
+    if (value.has_change_time()) {
+      value.set_change_time(now_ms - max_ack[0]);
+    }
   }
 };
 

@@ -5,6 +5,7 @@
 
 #include "base/fifo.h"
 #include "service/partition/partition_store.h"
+#include "service/replication/opening_log.h"
 #include "service/replication/peer_table.h"
 #include "service/replication/write_observer.h"
 
@@ -75,6 +76,9 @@ class Replicator {
                    const WriteResult* result = nullptr) {
     RecordTable& table = partition.get_table(is_ipv6);
     const bool is_creation = value.is_live() && !slot.value.is_live();
+    // A connection that reuses a closed record takes the same bandwidth.
+    const bool is_opening =
+        is_creation || (is_unconfirmed(value.state) && !is_unconfirmed(slot.value.state));
     Slot& stored = store_.prepare_entry(partition, is_ipv6, slot, id, remainder, value.state);
     if (observer_ != nullptr) [[unlikely]] {
       notify_observer(partition, table, stored, value, now);
@@ -98,13 +102,15 @@ class Replicator {
       ServicePeer& peer = peers_.get_peer(remote.peer);
       peer.sent_create_count += static_cast<std::uint32_t>(is_creation);
       const bool sends_remainder = is_ipv6 && (is_creation || !remote.is_complete);
+      const std::uint64_t byte_count = peer.stream.get_byte_count();
       partition.record_write(send_entry(
           peers_, peer,
           make_item_header(type, partition.get_id(), partition.get_term(), remote.created_version),
           {id, value, is_ipv6, device_path_id, sends_remainder ? remainder : nullptr, result},
           rules_, now));
+      peer.backlog.record_opening(is_opening ? peer.stream.get_byte_count() - byte_count : 0);
     });
-    last_write_numbers_[id.get_hash() % last_write_numbers_.size()].any_write =
+    last_write_numbers_[id.get_hash() % last_write_numbers_.size()] =
         partition.get_last_write_number();
 
     if (!value.is_live()) [[unlikely]] {
@@ -144,7 +150,7 @@ class Replicator {
       return partition.get_last_write_number();  // Saves a cache miss.
     }
     return std::min(partition.get_last_write_number(),
-                    last_write_numbers_[hash % last_write_numbers_.size()].any_write);
+                    last_write_numbers_[hash % last_write_numbers_.size()]);
   }
 
   /// Returns the first remote copy that has not acknowledged `write_number`, or kNoPeer.
@@ -161,17 +167,15 @@ class Replicator {
   void record_saved_writes(Partition& partition) const;
   /// Call after a write that opens a connection, in a new record or in its predecessor's.
   void record_opening_write(const Partition& partition, const FlowId& id) {
-    last_write_numbers_[id.get_hash() % last_write_numbers_.size()].opening_write =
-        partition.get_last_write_number();
+    openings_.add_write(id, partition.get_last_write_number());
   }
   /// Returns true if two cards held the connection in `slot` when the term of `partition` began.
-  /// The later opening of another key can make the result false.
+  /// Over OpeningLog::kCapacity unacknowledged openings can make the result false.
   bool was_saved(const Partition& partition, const Slot& slot) const {
+    const WriteNumber first_unsaved_number = partition.get_first_unsaved_write_number();
     return (slot.value.local_flags & RecordValue::kDirtyFlag) == 0 ||
-           std::min(
-               partition.get_last_write_number(),
-               last_write_numbers_[slot.id.get_hash() % last_write_numbers_.size()].opening_write) <
-               partition.get_first_unsaved_write_number();
+           partition.get_last_write_number() < first_unsaved_number ||
+           (first_unsaved_number != 0 && !openings_.may_have_write(slot.id, first_unsaved_number));
   }
 
   /// Rule 9: returns true if the owner may delete or replace the record in `slot` once it has
@@ -205,11 +209,6 @@ class Replicator {
   void drop_acknowledged_tombstones();
 
  private:
-  struct LastWriteNumbers {
-    WriteNumber any_write;
-    WriteNumber opening_write;
-  };
-
   struct Tombstone {
     FlowId id;
     WriteNumber write_number;
@@ -239,7 +238,8 @@ class Replicator {
   bool has_written_ = false;
   Fifo<Tombstone> tombstones_;
   /// By the low bits of the hash. See journal/dirty-records.md.
-  std::array<LastWriteNumbers, 16384> last_write_numbers_{};
+  std::array<WriteNumber, 16384> last_write_numbers_{};
+  OpeningLog openings_;
 };
 
 }  // namespace flowring

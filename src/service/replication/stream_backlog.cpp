@@ -17,7 +17,8 @@ constexpr std::uint64_t kBackgroundShareDivisor = 8;
 
 void StreamBacklog::add_mark(const OutboundStream& stream, TimePoint now) {
   if (marks_.is_empty() || marks_.get_values().back().byte_count != stream.get_byte_count()) {
-    marks_.push_back({stream.get_appended_number(), stream.get_byte_count(), now});
+    marks_.push_back(
+        {stream.get_appended_number(), stream.get_byte_count(), opening_byte_count_, now});
     next_mark_time_ = now + kMarkInterval;
   }
 }
@@ -27,6 +28,7 @@ void StreamBacklog::remove_marks(const OutboundStream& stream, Duration max_roun
   const std::uint64_t previous_byte_count = acknowledged_byte_count_;
   while (!marks_.is_empty() && stream.is_acknowledged(marks_.get_values().front().write_number)) {
     acknowledged_byte_count_ = marks_.get_values().front().byte_count;
+    acknowledged_opening_byte_count_ = marks_.get_values().front().opening_byte_count;
     marks_.pop_front(1);
   }
   const bool is_old = !marks_.is_empty() && now - marks_.get_values().front().time >=

@@ -30,10 +30,12 @@ class StreamBacklog {
 
   bool has_standing_queue() const { return has_standing_queue_; }
 
-  /// Returns true if `item_count` unacknowledged items are at least a third of a standing queue.
-  bool is_queue_caused_by(std::uint64_t item_count, const OutboundStream& stream) const {
-    return has_standing_queue_ &&
-           3 * item_count * sizeof(EntryItem) >= stream.get_byte_count() - acknowledged_byte_count_;
+  /// Records that the last `byte_count` bytes of the stream open a connection.
+  void record_opening(std::uint64_t byte_count) { opening_byte_count_ += byte_count; }
+  /// Returns true if those are at least a third of a standing queue.
+  bool is_queue_caused_by_openings(const OutboundStream& stream) const {
+    return has_standing_queue_ && 3 * (opening_byte_count_ - acknowledged_opening_byte_count_) >=
+                                      stream.get_byte_count() - acknowledged_byte_count_;
   }
 
   /// Behind a standing queue, background work gets about an eighth of the stream.
@@ -45,6 +47,7 @@ class StreamBacklog {
   struct Mark {
     WriteNumber write_number;
     std::uint64_t byte_count;
+    std::uint64_t opening_byte_count;
     TimePoint time;
   };
 
@@ -57,8 +60,10 @@ class StreamBacklog {
   Fifo<Mark> marks_;
   /// In bytes.
   std::int64_t background_credit_ = 0;
+  std::uint64_t opening_byte_count_ = 0;
   /// Of the last acknowledged mark.
   std::uint64_t acknowledged_byte_count_ = 0;
+  std::uint64_t acknowledged_opening_byte_count_ = 0;
   /// Since when each acknowledgement has left an old item. Otherwise TimePoint::max().
   TimePoint queue_start_time_ = TimePoint::max();
 };

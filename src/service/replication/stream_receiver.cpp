@@ -203,7 +203,8 @@ Slot& StreamReceiver::store_record(Partition& partition, Slot& slot, const Entry
   const auto store_result = [&](LoggedResult& logged) {
     logged.result.is_indeterminate |= !is_merged;
     if (is_merged || logged.term < partition.get_copy().covers_from) {
-      store_.get_result_log().add_result(partition.get_results(), logged, now_ms);
+      store_.get_result_log().add_result(partition.get_results(), logged, now_ms,
+                                         /*is_copied=*/true);
     }
   };
   partition.get_merged_results().take_results(source, get_flow_tag(item.id), get_flow_tag(item.id),
@@ -225,7 +226,8 @@ void StreamReceiver::store_results(NodeId sender, Partition& partition, const It
     if (item.type == ItemType::kMergeResults && is_recovering(partition)) {
       partition.get_merged_results().add_result(sender, logged);
     } else if (item.type == ItemType::kBackfillResults && is_current_write(partition, item)) {
-      store_.get_result_log().add_result(partition.get_results(), logged, now_ms);
+      store_.get_result_log().add_result(partition.get_results(), logged, now_ms,
+                                         /*is_copied=*/true);
     }
   }
 }
@@ -270,7 +272,8 @@ void StreamReceiver::finish_merge(Partition& partition, const Copy& source,
   // The source has no entry of these flows, so all its replicas had acknowledged their deletion.
   partition.get_merged_results().take_results(
       source.holder, 0, UINT32_MAX, [&](const LoggedResult& logged) {
-        store_.get_result_log().add_result(partition.get_results(), logged, now_ms);
+        store_.get_result_log().add_result(partition.get_results(), logged, now_ms,
+                                           /*is_copied=*/true);
       });
   if (!partition.record_merge(source, source_covers_from)) {
     return;

@@ -2,6 +2,7 @@
 
 #include <bit>
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <set>
 
 #include "base/check.h"
 #include "simulation/checks/connection_model.h"
@@ -115,13 +116,10 @@ class Checker {
     return TimePoint::max();
   }
 
-  /// A declared loss of records also loses the results of their writes. That a payload is
-  /// decided anew once its result has been discarded is a known issue.
+  /// A declared loss of records also loses the results of their writes.
   bool may_have_lost_result(const Step& step) const {
     const PartitionTimeline& partition = context_.partition;
-    return (step.packet.kind == PacketKind::kData &&
-            step.end_time - step.start_time >= context_.max_hold) ||
-           partition.losses.has_overlap(step.start_time, step.end_time) ||
+    return partition.losses.has_overlap(step.start_time, step.end_time) ||
            partition.rollbacks.has_overlap(step.start_time, step.end_time) ||
            partition.restorations.has_overlap(step.start_time, step.end_time);
   }
@@ -211,9 +209,13 @@ class Checker {
   }
 
   void add_earlier_candidates(const Candidates& earlier_candidates) {
-    for (const auto& [key, current] : Candidates(candidates_)) {
+    std::set<std::uint64_t> applied_masks;
+    for (const auto& [key, current] : candidates_) {
+      applied_masks.insert(current.applied_mask);
+    }
+    for (const std::uint64_t applied_mask : applied_masks) {
       for (auto [earlier_key, earlier] : earlier_candidates) {
-        earlier.applied_mask = current.applied_mask;
+        earlier.applied_mask = applied_mask;
         insert_candidate(candidates_, earlier);
       }
     }

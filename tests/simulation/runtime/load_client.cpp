@@ -76,6 +76,12 @@ void LoadClient::start_flood(double packets_per_second) {
   set_packet_rate(packets_per_second);
 }
 
+void LoadClient::start_reset_flood(double packets_per_second, std::uint32_t tuple_count) {
+  reply_index_ = reply_index_.value_or(saved_count_);
+  flood_tuple_count_ = tuple_count;
+  set_packet_rate(packets_per_second);
+}
+
 LoadReport LoadClient::take_report() {
   const TimePoint now = environment_.get_time();
   report_ += {.max_saved_delay = now - std::min(now, next_due_time_)};
@@ -97,7 +103,9 @@ void LoadClient::submit_due_packets() {
        next_due_time_ += packet_interval_) {
     const bool is_opening = reply_index_ ? submitted_count_ % kPacketsPerFloodReply != 0
                                          : submitted_count_ % kPacketsPerNewConnection == 0;
-    if (!(is_opening ? submit_packet(opened_count_, false, Purpose::kOpening, next_due_time_)
+    if (!(is_opening && flood_tuple_count_ != 0
+              ? submit_flood_segment(opened_count_ % flood_tuple_count_, Purpose::kFloodSyn)
+          : is_opening ? submit_packet(opened_count_, false, Purpose::kOpening, next_due_time_)
           : reply_index_
               ? submit_packet((*reply_index_)++, true, Purpose::kSaved, next_due_time_)
               : submit_packet(random.draw_integer(0, saved_count_ - 1), random.draw_boolean(0.5),
@@ -120,9 +128,25 @@ bool LoadClient::submit_packet(std::uint32_t connection_index, bool is_reply, Pu
   descriptor.source_port = descriptor.destination_port = address.port;
   descriptor.protocol = ip_protocol::kUdp;
   const std::uint64_t packet_id =
-      2 * due_time.time_since_epoch().count() + static_cast<std::uint64_t>(purpose);
+      kPurposeCount * due_time.time_since_epoch().count() + static_cast<std::uint64_t>(purpose);
   return core_.submit((connection_index + (is_reply ? 1 : 0)) % core_.get_ingress_count(),
                       std::span(&std::as_const(descriptor), 1), packet_id, read_clock()) == 1;
+}
+
+bool LoadClient::submit_flood_segment(std::uint32_t tuple_index, Purpose purpose) {
+  Ipv4Descriptor descriptor{};
+  descriptor.source_address = std::bit_cast<Ipv4Address>(tuple_index << 8U | 30U);
+  descriptor.destination_address = std::bit_cast<Ipv4Address>(tuple_index << 8U | 40U);
+  descriptor.kind = PacketKind::kTcpSyn;
+  if (purpose == Purpose::kFloodReset) {
+    std::swap(descriptor.source_address, descriptor.destination_address);
+    descriptor.kind = PacketKind::kTcpRstAck;
+  }
+  descriptor.source_port = descriptor.destination_port = address.port;
+  descriptor.protocol = ip_protocol::kTcp;
+  return core_.submit(
+             tuple_index % core_.get_ingress_count(), std::span(&std::as_const(descriptor), 1),
+             kPurposeCount * tuple_index + static_cast<std::uint64_t>(purpose), read_clock()) == 1;
 }
 
 void LoadClient::finish_cycle() {
@@ -133,9 +157,18 @@ void LoadClient::finish_cycle() {
 }
 
 void LoadClient::record_result(const PacketResult& result) {
-  const bool is_saved = static_cast<Purpose>(result.packet_id % 2) == Purpose::kSaved;
-  const TimePoint due_time{Duration(result.packet_id / 2)};
+  const auto purpose = static_cast<Purpose>(result.packet_id % kPurposeCount);
   const Action action = get_action(result.verdict);
+  if (purpose == Purpose::kFloodSyn && action == Action::kAccept) {
+    post_action([this, tuple_index = result.packet_id / kPurposeCount](TimePoint) {
+      submit_flood_segment(tuple_index, Purpose::kFloodReset);
+    });
+  }
+  if (purpose >= Purpose::kFloodSyn) {
+    return;
+  }
+  const bool is_saved = purpose == Purpose::kSaved;
+  const TimePoint due_time{Duration(result.packet_id / kPurposeCount)};
   if (action == Action::kRefused || action == Action::kTimeout) {
     ++(is_saved ? report_.failed_saved_packet_count : report_.failed_connection_count);
   } else if (result.verdict ==

@@ -31,11 +31,15 @@ class LoadClient final : public Process {
   /// Replaces the load with a flood of new connections. One packet in 200 is
   /// the first reply to a connection that was accepted before, and so a write of a saved record.
   void start_flood(double packets_per_second);
+  /// As start_flood(), with SYNs that cycle through `tuple_count` tuples. An RST answers each
+  /// accepted one. Their results are not reported.
+  void start_reset_flood(double packets_per_second, std::uint32_t tuple_count);
   /// Returns the results since the last call. The oldest unsent packet counts as delayed.
   LoadReport take_report();
 
  private:
-  enum class Purpose : std::uint8_t { kOpening, kSaved };
+  enum class Purpose : std::uint8_t { kOpening, kSaved, kFloodSyn, kFloodReset };
+  static constexpr std::uint64_t kPurposeCount = 4;
 
   StateMachine& get_state_machine() override { return core_; }
   void finish_cycle() override;
@@ -43,6 +47,7 @@ class LoadClient final : public Process {
   void submit_due_packets();
   bool submit_packet(std::uint32_t connection_index, bool is_reply, Purpose purpose,
                      TimePoint due_time);
+  bool submit_flood_segment(std::uint32_t tuple_index, Purpose purpose);
   void record_result(const PacketResult& result);
 
   ClientCore core_;
@@ -51,6 +56,7 @@ class LoadClient final : public Process {
   std::uint32_t opened_count_ = 0;
   /// During a flood, the next connection to get its first reply.
   std::optional<std::uint32_t> reply_index_;
+  std::uint32_t flood_tuple_count_ = 0;
   std::uint64_t submitted_count_ = 0;
   Duration packet_interval_{};
   TimePoint next_due_time_ = TimePoint::max();

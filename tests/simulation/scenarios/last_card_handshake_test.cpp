@@ -2,7 +2,6 @@
 // connection that reuses the tuple of one of its records.
 
 #include "simulation/scenarios/scenario.h"
-#include "support/known_issue.h"
 
 namespace flowring::simulation {
 namespace {
@@ -42,7 +41,7 @@ TEST_F(LastCardHandshakeTest, connection_stays_saved_if_its_syn_ack_was_in_fligh
   EXPECT_EQ(decide_packet(kData), kAcceptEstablished);
 }
 
-// Write numbers are kept for 16,384 classes of keys.
+// The OpeningLog has 16,384 classes of keys.
 TEST_F(LastCardHandshakeTest, connection_stays_saved_if_another_key_of_its_class_was_in_flight) {
   const auto get_hash = [&](const Flow& flow) {
     return simulation_.clients.visit_request(
@@ -69,8 +68,7 @@ TEST_F(LastCardHandshakeTest, connection_stays_saved_if_another_key_of_its_class
   const auto syn_ack = submit_packet(kSynAck);
   commit_repair(b_, nullptr);
   wait_for_verdict(syn_ack);
-  const Verdict verdict = decide_packet(kData);
-  EXPECT_KNOWN_ISSUE(EXPECT_EQ(verdict, kAcceptEstablished));
+  EXPECT_EQ(decide_packet(kData), kAcceptEstablished);
 }
 
 TEST_F(LastCardHandshakeTest, reopening_that_was_in_flight_saves_no_connection) {

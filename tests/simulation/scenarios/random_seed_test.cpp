@@ -52,6 +52,13 @@ TEST(RandomSeedTest, fixed_seeds_pass_with_embedded_clients) {
   EXPECT_THAT(results.failures, testing::IsEmpty());
 }
 
+// See journal/bug-three-seeds-give-a-wrong-udp-verdict.md.
+TEST(RandomSeedTest, seeds_that_once_failed_pass) {
+  for (const std::uint64_t seed : {9004298, 31006397, 31008992, 31010957, 41010108}) {
+    EXPECT_THAT(run_seeds({.first_seed = seed}).failures, testing::IsEmpty());
+  }
+}
+
 TEST(RandomSeedTest, seed_determines_the_run) {
   const auto get_probe_counts = [](std::uint64_t first_seed, std::uint32_t job_count) {
     return run_seeds({.first_seed = first_seed, .seed_count = 10, .job_count = job_count})

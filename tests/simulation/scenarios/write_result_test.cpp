@@ -50,6 +50,21 @@ class WriteResultTest : public Scenario {
     EXPECT_EQ(decide_packet(kSynAck, kSecondIngress), kAcceptEstablished);
   }
 
+  std::uint32_t get_last_result_time_ms(const ServiceProcess& card) const {
+    return card.get_card().get_store().find_partition(flow_.partition)->get_results().time_ms;
+  }
+
+  /// Adds the results of a flood in another partition until `card` discards its older ones.
+  void overflow_result_log(const ServiceProcess& card) {
+    // Half a million simulated packets would take too long.
+    ResultLog& log = const_cast<PartitionStore&>(card.get_card().get_store()).get_result_log();
+    ResultChain chain;
+    for (int index = 0; index < 600'000; ++index) {
+      log.add_result(chain, {0, 0, WriteResult{0, kAcceptNew}}, get_last_result_time_ms(card));
+    }
+    ASSERT_LT(log.get_size(), 600'000);
+  }
+
   Process& client_ = simulation_.clients.get_process(0);
   std::uint32_t operation_ = 0;
 };
@@ -102,6 +117,32 @@ TEST_F(WriteResultTest, packet_whose_result_is_gone_times_out_without_an_effect)
   expect_open_successor();
 }
 
+TEST_F(WriteResultTest, reset_whose_result_a_flood_discards_times_out_without_an_effect) {
+  lose_reset_before_the_next_syn();
+  overflow_result_log(b_);
+  crash_and_repair(a_, c_);
+  EXPECT_EQ(resend_packet(), kTimeout);
+  expect_open_successor();
+}
+
+TEST_F(WriteResultTest, flood_that_discards_results_fails_no_segment_of_an_open_connection) {
+  open_connection();
+  lose_verdict(kData);
+  ASSERT_EQ(decide_packet({PacketKind::kTcpFin, true}, kSecondIngress), kAcceptEstablished);
+  ASSERT_EQ(decide_packet(kData, kSecondIngress), kAcceptEstablished);
+  overflow_result_log(a_);
+  EXPECT_EQ(resend_packet(), kAcceptEstablished);
+}
+
+TEST_F(WriteResultTest, final_ack_whose_result_is_gone_is_not_dropped_after_a_deletion) {
+  ASSERT_EQ(decide_packet(kSyn), kAcceptNew);
+  ASSERT_EQ(decide_packet(kSynAck), kAcceptEstablished);
+  lose_verdict(kData);
+  ASSERT_EQ(decide_packet(kDelete, kSecondIngress), kAcceptEstablished);
+  overflow_result_log(a_);
+  EXPECT_EQ(resend_packet(), kTimeout);
+}
+
 TEST_F(WriteResultTest, packet_that_reached_no_card_survives_a_long_polling_gap) {
   open_connection();
   cut_data(client_, interface_);
@@ -116,6 +157,20 @@ TEST_F(WriteResultTest, packet_that_reached_no_card_survives_a_long_polling_gap)
 class DatagramResultTest : public WriteResultTest {
  protected:
   DatagramResultTest() : WriteResultTest(FlowType::kUdp) {}
+
+  static constexpr Packet kReply{PacketKind::kData, true};
+
+  /// C gets the replied record from a write of rule 9, and becomes its owner without a backfill.
+  void promote_replica_without_results() {
+    lose_verdict(kData);
+    const auto cut = cut_data(c_, a_);
+    commit_repair(b_, c_);
+    const std::uint32_t reply = submit_packet(kReply, kSecondIngress);
+    a_.pause_process();
+    commit_repair(a_, d_);
+    ASSERT_EQ(wait_for_verdict(reply), kAcceptEstablished);
+    network_.remove_cut(cut);
+  }
 };
 
 TEST_F(DatagramResultTest, first_datagram_keeps_its_reason_once_its_record_is_steady) {
@@ -139,15 +194,82 @@ TEST_F(DatagramResultTest, resent_datagrams_of_a_saved_flow_log_no_results) {
   EXPECT_EQ(get_log_position(), position);
 }
 
-// A timeout instead would fail every saved datagram that a long pause has left pending.
+// The result may be `timeout`, but not `established`.
 TEST_F(DatagramResultTest, first_datagram_keeps_its_reason_after_its_result_is_gone) {
   lose_verdict(kData);
   environment_.run_for(2 * cluster_.config.settings.max_hold);
   move_partition();
-  ASSERT_EQ(decide_packet({PacketKind::kData, true}, kSecondIngress), kAcceptEstablished);
-  const Verdict verdict = resend_packet();
-  EXPECT_KNOWN_ISSUE(EXPECT_NE(verdict, kAcceptEstablished));
-  flow_.operations[operation_].verdict = kAcceptNew;  // The history check would report it too.
+  ASSERT_EQ(decide_packet(kReply, kSecondIngress), kAcceptEstablished);
+  EXPECT_EQ(resend_packet(), kTimeout);
+}
+
+TEST_F(DatagramResultTest, datagram_of_an_unchanged_flow_needs_no_result) {
+  decide_packet(kData);
+  decide_packet(kReply);
+  environment_.run_for(50ms);
+  lose_verdict(kData);
+  move_partition();  // The copied results count as new, so their loss leaves a gap.
+  overflow_result_log(c_);
+  EXPECT_EQ(resend_packet(), kAcceptEstablished);
+}
+
+TEST_F(DatagramResultTest, first_datagram_whose_result_a_flood_discards_times_out) {
+  lose_verdict(kData);
+  ASSERT_EQ(decide_packet(kReply, kSecondIngress), kAcceptEstablished);
+  overflow_result_log(b_);
+  crash_and_repair(a_, c_);
+  EXPECT_EQ(resend_packet(), kTimeout);
+}
+
+// Seeds 31008992 and 31010957.
+TEST_F(DatagramResultTest, incomplete_owner_does_not_call_the_first_datagram_established) {
+  cut_data(b_, c_);
+  promote_replica_without_results();
+  ASSERT_FALSE(has_complete_copy(c_));
+  EXPECT_EQ(resend_packet(), kTimeout);
+  a_.resume_process();
+}
+
+TEST_F(DatagramResultTest, first_datagram_is_not_established_after_a_merge_that_omits_its_entry) {
+  promote_replica_without_results();
+  a_.resume_process();
+  ASSERT_TRUE(environment_.run_until([&] { return has_complete_copy(c_); }, 100ms));
+  EXPECT_EQ(resend_packet(), kTimeout);
+}
+
+// Seed 41010108.
+TEST_F(DatagramResultTest, datagram_keeps_its_verdict_if_a_later_one_follows_a_deletion) {
+  for (const Packet& packet : {kData, kReply, kData}) {
+    decide_packet(packet);
+  }
+  cut_data(interface_, client_);
+  operation_ = submit_packet(kData);
+  environment_.run_for(6ms);
+  ASSERT_EQ(decide_packet(kDelete, kSecondIngress), kAcceptEstablished);
+  const std::uint32_t later = submit_packet(kData);
+  client_.pause_process();
+  EXPECT_EQ(resend_packet(), kAcceptEstablished);
+  EXPECT_EQ(wait_for_verdict(later), kAcceptNew);
+}
+
+// Seed 31006397. The datagram wrote nothing, and the later one has its verdict of the old policy.
+TEST_F(DatagramResultTest, datagram_is_not_denied_by_a_newer_policy_than_its_successor) {
+  simulation_.monitor.get_policy_timeline(flow_.port);
+  for (int index = 0; index < 2; ++index) {
+    ASSERT_EQ(decide_packet(kData), kAcceptNew);
+  }
+  cut_data(interface_, client_);
+  operation_ = submit_packet(kData);
+  const std::uint32_t reply = submit_packet(kReply);
+  environment_.run_for(cluster_.config.settings.suspicion_timeout / 2);
+  client_.pause_process();
+  ASSERT_EQ(decide_packet(kData, kSecondIngress), kAcceptEstablished);
+  commit_entry([&](EntryBuilder& builder) {
+    builder.stage_policy(make_policy_text(flow_.port));
+    builder.activate_policy();
+  });
+  EXPECT_EQ(resend_packet(), kAcceptNew);
+  EXPECT_EQ(wait_for_verdict(reply), kAcceptEstablished);
 }
 
 }  // namespace

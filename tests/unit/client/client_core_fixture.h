@@ -80,11 +80,12 @@ class ClientCoreTest : public testing::Test {
         fenced_cards[card] = read_fences(message).back().interface_card;
         continue;
       }
-      const ClientHeader& header = *ByteReader(message).read_value<ClientHeader>();
-      if (header.header.type == MessageType::kDevicePathRequest) {
+      if (ByteReader(message).read_value<MessageHeader>()->type ==
+          MessageType::kDevicePathRequest) {
         path_requests[card] = *ByteReader(message).read_value<DevicePathMessage>();
         continue;
       }
+      const ClientHeader& header = *ByteReader(message).read_value<ClientHeader>();
       if (header.header.type == MessageType::kClientHello) {
         sessions[card] = {{}, header.session_id};
         send_view(card);
@@ -141,7 +142,7 @@ class ClientCoreTest : public testing::Test {
   std::map<NodeId, DevicePathMessage> path_requests;
   std::vector<DevicePathId> received_path_ids;
   /// By the `reserved` field of a received packet.
-  std::map<std::uint32_t, std::uint32_t> packet_numbers;
+  std::map<std::uint32_t, std::uint64_t> packet_numbers;
   std::map<std::uint64_t, Verdict> results;
   RecordingSink sink;
   /// By receiver: the card that its last fence named.

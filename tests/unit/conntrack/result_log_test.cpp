@@ -2,8 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include "support/known_issue.h"
-
 namespace flowring {
 namespace {
 
@@ -11,10 +9,10 @@ constexpr Verdict kNew = make_verdict(Action::kAccept, Reason::kNew);
 
 class ResultLogTest : public testing::Test {
  protected:
-  void add_result(ResultChain& chain, std::uint32_t packet_number, std::uint32_t flow_tag = 1) {
+  void add_result(ResultChain& chain, std::uint64_t packet_number, std::uint32_t flow_tag = 1) {
     log_.add_result(chain, {flow_tag, 0, WriteResult{packet_number, kNew}}, now_ms_);
   }
-  EarlierAttempts find_attempts(std::uint32_t packet_number, std::uint32_t wait_ms) const {
+  EarlierAttempts find_attempts(std::uint64_t packet_number, std::uint32_t wait_ms) const {
     return log_.find_attempts(chain_, 1, packet_number, wait_ms, now_ms_);
   }
 
@@ -31,24 +29,25 @@ TEST_F(ResultLogTest, result_needs_its_copy_flow_and_packet_number) {
   add_result(other_chain_, 5);
   now_ms_ += 500;
   EXPECT_EQ(find_attempts(7, 500).verdict, kNew);
-  for (const std::uint32_t packet_number : {5, 6, 8}) {
+  for (const std::uint64_t packet_number : {5, 6, 8}) {
     EXPECT_FALSE(find_attempts(packet_number, 500).verdict);
     EXPECT_FALSE(find_attempts(packet_number, 500).is_indeterminate);
   }
 }
 
 TEST_F(ResultLogTest, earlier_write_of_another_ingress_is_no_later_packet) {
-  add_result(chain_, 1'000'000);
+  constexpr std::uint64_t kOtherStart = std::uint64_t{1} << 40U;
+  add_result(chain_, kOtherStart + 17);  // Its low 32 bits closely follow those of 7.
   now_ms_ += 30;
   EXPECT_FALSE(find_attempts(7, 29).next_write);
   EXPECT_FALSE(find_attempts(7, 40).next_write);  // The wait can be overestimated.
-  EXPECT_TRUE(find_attempts(999'990, 29).next_write);
+  EXPECT_TRUE(find_attempts(kOtherStart + 7, 29).next_write);
 }
 
 TEST_F(ResultLogTest, later_write_of_a_busy_ingress_is_recognized) {
   add_result(chain_, 7 + 100 * 64);
   now_ms_ += 30;
-  EXPECT_KNOWN_ISSUE(EXPECT_TRUE(find_attempts(7, 40).next_write));
+  EXPECT_TRUE(find_attempts(7, 40).next_write);
 }
 
 TEST_F(ResultLogTest, discarded_result_affects_only_older_packets_of_its_copy) {

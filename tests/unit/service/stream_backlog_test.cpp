@@ -55,8 +55,13 @@ TEST_F(StreamBacklogTest, queue_stands_only_while_the_peer_is_too_slow) {
 
 TEST_F(StreamBacklogTest, few_creations_do_not_cause_a_queue_of_other_items) {
   ASSERT_TRUE(run_stream(500ms, 4));  // 3,000 items are unacknowledged.
-  EXPECT_FALSE(backlog_.is_queue_caused_by(900, stream_));
-  EXPECT_TRUE(backlog_.is_queue_caused_by(1100, stream_));
+  backlog_.record_opening(900 * sizeof(EntryItem));
+  EXPECT_FALSE(backlog_.is_queue_caused_by_openings(stream_));
+  backlog_.record_opening(200 * sizeof(EntryItem));
+  EXPECT_TRUE(backlog_.is_queue_caused_by_openings(stream_));
+  run_stream(100ms, 100);
+  ASSERT_TRUE(run_stream(200ms, 4));
+  EXPECT_FALSE(backlog_.is_queue_caused_by_openings(stream_));
 }
 
 TEST_F(StreamBacklogTest, background_work_gets_an_eighth_of_a_congested_stream) {
