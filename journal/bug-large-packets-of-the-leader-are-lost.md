@@ -1,4 +1,4 @@
-# No failover ended while the leader's large packets were lost
+# No failover ended while the leader's large packets were lost (open with etcd)
 
 **Found by** an independent test of network faults.
 
@@ -11,3 +11,6 @@
 **Cost.** The wire protocol has a new flag. While the fault lasts, the link tries full datagrams every 2 s, which delays it by about five round trips each time. A link that loses most of its frames can use the small ones needlessly. A path that drops even smaller packets still counts as cut, and etcd's TCP connections depend on the kernel's `tcp_mtu_probing`.
 
 **Tests.** `test_failover_ends_although_the_leaders_large_packets_are_lost`, `delivers_once_and_in_order_if_large_frames_are_lost_too` and `sends_small_frames_only_while_large_ones_are_lost`.
+
+**Still open.** An independent test of this fix dropped the large TCP segments too. With etcd, the repair's transaction never arrives, the leader stays, and a second card's pause then times out 44% of the saved packets.
+It passed with `net.ipv4.tcp_mtu_probing=1`. `test_repair_ends_although_large_packets_to_etcd_are_lost` is expected to fail, and passes if only UDP is dropped. No fix was tried: etcd's own peer connections have the same problem.
