@@ -8,7 +8,7 @@
 
 **Fix.** A packet is judged at the time of its submission. The client sends that time to the interface card. That card adds each request's wait to a batch, if one has waited for 1 ms or more, and the owner derives the time in transit from the batch's deadline. The sweep deletes only what expired at least `max_hold_ms` ago.
 
-An independent check of client histories then found that the wait in the client's `ConnectionSequencer` still counted: 150 of 150 connections were lost when a data packet waited behind an ICMP error or a wrong RST. So did the time of a packet's earlier steps. A released packet and each later step now carry that wait, and share a batch only if it is equal. A wait behind a payload is omitted, because that restarts the timer. Without this exception, the worst delay at a slow card rose from 438 to 508 ms in `card_that_stays_slow_returns_after_doubling_delays`.
+An independent check of client histories then found that the wait in the client's `ConnectionSequencer` still counted: 150 of 150 connections were lost when a data packet waited behind an ICMP error or a wrong RST. So did the time of a packet's earlier steps. A released packet and each later step now carry that wait, and share a batch only if it is equal. So does a wait [behind a payload](bug-payload-hides-the-wait-of-the-next-packet.md).
 
 That wait was first measured on the polling clock, which advances in ticks and omits long gaps. An independent test of the fix then lost 100 of 100 connections to a timely HEARTBEAT with a 500 ms gap between its two steps, and to a FIN with a stall of less than a tick. It is now the [real time](bug-packet-is-dated-before-its-submission.md) since the submission (`record_does_not_expire_between_the_polls_for_two_steps`). Letting the preparation restart the timer was rejected, because a refused packet must have no effect.
 
@@ -22,7 +22,7 @@ That wait was first measured on the polling clock, which advances in ticks and o
 - Wrong guess: that a batch's deadline includes the wait in the client. It starts at the interface card.
 - Adding `max_hold_ms` to every timeout was not built, because verdicts would differ from Linux's without any fault.
 
-**What remains.** A listing, or a newer packet on another path, can see the record as expired while the older packet still waits. A packet that waits for its connection is sent only by a later poll, so a gap beyond the record's timeout ends the connection (`record_does_not_expire_while_its_packet_awaits_a_poll`, expected to fail). That wait is carried, but the sweep deletes the record after another `max_hold_ms`. A client without a thread sends nothing between two polls, so for its owner this run equals one without the packet, in which the record must go. Only sending every packet at once, without rule 17, would avoid it. A small card misses the documented deletion within 1 s by up to `max_hold_ms` (`small_card_deletes_an_expired_record_within_a_second`), because an owner cannot know that a packet waits elsewhere. That test is expected to fail.
+**What remains.** A listing can see the record as expired while the older packet still waits. A packet whose record is deleted meanwhile [is refused](bug-waiting-packet-is-dropped-as-unknown.md). A small card misses the documented deletion within 1 s by up to `max_hold_ms` (`small_card_deletes_an_expired_record_within_a_second`), because an owner cannot know that a packet waits elsewhere. That test is expected to fail.
 
 **Why deletion within a second is impossible.** Take two runs that are equal at the owner until one second after a record's expiry. In one, a packet was submitted just before the expiry, and is held by a paused interface card for the default `max_hold_ms` of 1 s.
 The owner must still have the record in that run, so it has it in the other too, and cannot have deleted it in under a second. A shorter pass only approaches `max_hold_ms`. Without a fault, every client and interface card would have to report its oldest pending packet to every owner.

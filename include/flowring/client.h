@@ -120,7 +120,8 @@ class Client {
   /// can create a record, so kVerify becomes kVerifyAll.
   ChecksumMode get_checksum_mode() const;
 
-  /// Transmits the submitted packets. poll() and wait() also do.
+  /// Transmits the submitted packets. poll() and wait() also do. After a gap of over half
+  /// `max_hold_ms`, each may wait for one round trip, for at most `suspicion_timeout_ms`.
   void flush();
 
   /// Writes the available results to the start of `results` and returns their count.

@@ -117,8 +117,8 @@ bool CardDirectory::handle_device_path_reply(CardSession& session, const DeviceP
 }
 
 void CardDirectory::handle_view(CardSession& session, const SessionHeader& header,
-                                const ClusterView& view, TimePoint now) {
-  if (!session.apply_header(header, now)) {
+                                const ClusterView& view, Duration polling_gap, TimePoint now) {
+  if (!session.apply_header(header, polling_gap, now)) {
     return;
   }
   // With no usable card, the cluster may have been created again, with lower ring versions and
@@ -204,10 +204,9 @@ void CardDirectory::restart_session(CardSession& session) {
   needs_hello_ = true;
 }
 
-void CardDirectory::add_fence(NodeId interface_card, std::uint32_t session_id, TimePoint now,
-                              Duration extra_lifetime) {
-  const auto lifetime_ms = static_cast<std::uint32_t>(
-      (kMaxHoldsPerFenceLifetime * view_.max_hold + extra_lifetime) / std::chrono::milliseconds(1));
+void CardDirectory::add_fence(NodeId interface_card, std::uint32_t session_id, TimePoint now) {
+  const auto lifetime_ms = static_cast<std::uint32_t>(kMaxHoldsPerFenceLifetime * view_.max_hold /
+                                                      std::chrono::milliseconds(1));
   // The interface card that receives the fence fills in the client.
   const SessionFence fence{interface_card, kNoNode, session_id, lifetime_ms};
   fences_.add_fence(fence, now);
@@ -216,8 +215,7 @@ void CardDirectory::add_fence(NodeId interface_card, std::uint32_t session_id, T
 
 void CardDirectory::abandon_session(const CardSession& session, TimePoint now) {
   if (session.has_batches()) {
-    add_fence(session.get_node_id(), session.get_session_id(), now,
-              session.get_extra_lateness(now));
+    add_fence(session.get_node_id(), session.get_session_id(), now);
   }
   if (session.is_open()) {
     listener_.handle_session_loss(session);

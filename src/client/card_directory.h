@@ -62,15 +62,13 @@ class CardDirectory {
   bool handle_device_path_reply(CardSession& session, const DevicePathMessage& reply);
 
   void handle_view(CardSession& session, const SessionHeader& header, const ClusterView& view,
-                   TimePoint now);
+                   Duration polling_gap, TimePoint now);
   /// Takes the view of an embedded card. An idle session would not notice that its card is gone.
   void update_view(const ClusterView& view, RingVersion ring_version, TimePoint now);
   void handle_peer_event(const PeerEvent& event, TimePoint now);
 
-  /// Fences the sessions with `interface_card` up to `session_id` (rule 15). The fence lasts
-  /// `extra_lifetime` longer than usual.
-  void add_fence(NodeId interface_card, std::uint32_t session_id, TimePoint now,
-                 Duration extra_lifetime = {});
+  /// Fences the sessions with `interface_card` up to `session_id` (rule 15).
+  void add_fence(NodeId interface_card, std::uint32_t session_id, TimePoint now);
 
   /// Handles a SilenceTimer tick: abandons the sessions of failed cards.
   void process_tick(Duration elapsed, bool has_embedded_route, TimePoint now);

@@ -28,14 +28,13 @@ bool CardSession::send_hello() {
 [[gnu::flatten]] std::size_t CardSession::send_batches(std::span<const std::uint32_t> batch_indexes,
                                                        std::span<PacketBatch> batches,
                                                        Duration polling_time, TimePoint now) {
-  if (is_closing()) [[unlikely]] {
+  if (is_closing() || state_.probe == Probe::kSent) [[unlikely]] {
     return 0;
   }
   std::uint32_t batch_count = std::min(batch_indexes.size(), kMaxBatchCount);
   // After one suspicion timeout the client may have sent the batches to another card.
-  const std::int64_t deadline_ns = clock_.compute_deadline(
-      now + view_.suspicion_timeout + state_.deadline_extension + state_.reading_lag, now);
-  state_.lag_end_time = std::max(state_.lag_end_time, now + state_.reading_lag);
+  const std::int64_t deadline_ns =
+      clock_.compute_deadline(now + view_.suspicion_timeout + state_.deadline_extension, now);
   for (std::uint32_t index = 0; index < batch_count; ++index) {
     const PacketBatch& batch = batches[batch_indexes[index]];
     const std::optional<DevicePathId> device_path_id = find_device_path_id(batch.device_path_index);
@@ -50,7 +49,11 @@ bool CardSession::send_hello() {
     header.deadline_ns = deadline_ns;
     header.set_queueing_delay(polling_time - batch.queueing_start_time);
     if (clock_.has_reading(now)) {
-      header.submission_ns = clock_.estimate_time_ns(batch.submission_time);
+      // The card corrects a time that is too late with `wait_ms`, except for the time in transit.
+      const auto lag = std::chrono::ceil<std::chrono::milliseconds>(
+          std::min<Duration>(clock_.get_max_lag(), std::chrono::milliseconds(UINT16_MAX)));
+      header.submission_ns = clock_.estimate_time_ns(batch.submission_time + lag);
+      header.clock_lag_ms = static_cast<std::uint16_t>(lag.count());
     }
   }
   const auto get_part = [&](std::size_t part_index) {
@@ -72,20 +75,27 @@ bool CardSession::send_hello() {
     batches[batch_index].batch_sequence = state_.next_batch_sequence++;
   }
   state_.batch_count += batch_count;
+  if (state_.probe == Probe::kDue) [[unlikely]] {
+    state_.probe = Probe::kSent;
+  }
   return batch_count;
 }
 
-bool CardSession::apply_header(const SessionHeader& header, TimePoint now) {
+bool CardSession::apply_header(const SessionHeader& header, Duration polling_gap, TimePoint now) {
   if (header.session_id != state_.session_id || has_exited()) {
     return false;
   }
-  clock_.record_reading(header.clock_ns, now);
+  clock_.record_reading(header.clock_ns, now, polling_gap);
   state_.is_closing = (header.header.flags & SessionHeader::kClosingFlag) != 0;
   const bool is_rejection = (header.header.flags & SessionHeader::kRejectedFlag) != 0;
   if (is_rejection) {
     state_.next_batch_sequence = header.next_batch_sequence;
     state_.deadline_extension = std::min(2 * state_.deadline_extension + view_.suspicion_timeout,
                                          view_.max_hold - view_.suspicion_timeout);
+    // `deadline_extension` grows to cover a shorter gap.
+    state_.probe = polling_gap > view_.max_hold / 2 && !is_closing() ? Probe::kDue : Probe::kNone;
+  } else if (header.next_batch_sequence != state_.acknowledged_sequence) {
+    state_.probe = Probe::kNone;
   }
   // A card that is heard but does not hear this client acknowledges nothing, and counts as silent.
   if (header.next_batch_sequence != state_.acknowledged_sequence ||
@@ -96,13 +106,6 @@ bool CardSession::apply_header(const SessionHeader& header, TimePoint now) {
   state_.acknowledged_sequence = header.next_batch_sequence;
   state_.phase = Phase::kOpen;
   return true;
-}
-
-void CardSession::record_polling_gap(const SessionHeader& header, Duration gap) {
-  // `deadline_extension` grows to cover a shorter gap.
-  const Duration lag = gap > view_.max_hold / 2 ? gap : Duration::zero();
-  const bool is_rejection = (header.header.flags & SessionHeader::kRejectedFlag) != 0;
-  state_.reading_lag = is_rejection ? lag : std::min(state_.reading_lag, lag);
 }
 
 void CardSession::process_tick(Duration elapsed) {

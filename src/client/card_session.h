@@ -55,14 +55,13 @@ class CardSession final : public IngressSession {
   void end_batch() override { --state_.batch_count; }
 
   /// Applies the header of a message from the card. Returns false if it is of an earlier session.
-  bool apply_header(const SessionHeader& header, TimePoint now);
+  /// `polling_gap` is the time since the client's previous poll.
+  bool apply_header(const SessionHeader& header, Duration polling_gap, TimePoint now);
 
-  /// Call after apply_header(), with the time since the client's previous poll.
-  void record_polling_gap(const SessionHeader& header, Duration gap);
-  /// Returns by how much more than usual a batch that was sent until `now` may be late at the card.
-  Duration get_extra_lateness(TimePoint now) const {
-    return std::max(state_.lag_end_time, now) - now;
-  }
+  /// A reading of the card's clock is dated by the poll that reads it. After a long gap it can be
+  /// too low for any deadline. So if that poll reads a rejection, the session sends one message,
+  /// whose answer the client should read promptly.
+  bool awaits_clock_reading() const { return state_.probe != Probe::kNone; }
 
   /// Handles a SilenceTimer tick, which comes `elapsed` after the previous one.
   void process_tick(Duration elapsed);
@@ -72,9 +71,12 @@ class CardSession final : public IngressSession {
   static constexpr std::size_t kMaxBatchCount = kMaxMessageSize / kMaxClientBatchSize;
 
   enum class Phase : std::uint8_t { kNeedsHello, kAwaitsView, kOpen, kExited };
+  /// See awaits_clock_reading().
+  enum class Probe : std::uint8_t { kNone, kDue, kSent };
 
   struct State {
     Phase phase = Phase::kNeedsHello;
+    Probe probe = Probe::kNone;
     bool is_blocked = false;
     bool is_closing = false;
     std::uint32_t session_id = 0;
@@ -86,11 +88,6 @@ class CardSession final : public IngressSession {
     Duration silent_time{};
     /// Grows with each rejection, so that a slow link still makes progress.
     Duration deadline_extension{};
-    /// A reading of the card's clock is dated by the poll that reads it. If that has caused a
-    /// rejection, this is the longest time by which it may be too low. Deadlines allow for it.
-    Duration reading_lag{};
-    /// The latest send time of a batch plus the `reading_lag` in its deadline.
-    TimePoint lag_end_time = TimePoint::min();
   };
 
   NodeId node_id_;

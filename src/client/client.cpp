@@ -90,6 +90,9 @@ class Client::Implementation {
       }
     }
     duty_cycle.run_once();
+    while (duty_cycle.get_time() < core.get_min_poll_end_time()) [[unlikely]] {
+        duty_cycle.run_or_wait_until(core.get_min_poll_end_time());
+      }
     reload_seed_addresses();
   }
 

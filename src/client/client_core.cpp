@@ -89,6 +89,9 @@ inline std::size_t ClientCore::append_descriptors(BatchAttributes attributes,
       pool_.get_batch(batch_index).is_single_attempt != attributes.is_single_attempt ||
       std::chrono::abs(pool_.get_batch(batch_index).submission_time - attributes.submission_time) >=
           std::chrono::milliseconds(1)) {
+    if (batch_index != kNoBatch) {
+      pool_.compact_if_sparse(pool_.get_batch(batch_index));
+    }
     batch_index = open_batch(attributes, kIsIpv6<Address>);
   }
 
@@ -128,7 +131,7 @@ inline std::size_t ClientCore::route_descriptors(std::size_t ingress_index,
   pool_.compact_if_sparse(batch);
   ingress.session = embedded_card_.get();
   ++ingress.sent_batch_count;
-  has_routed_packets_ = true;
+  routed_batches_.push_back(batch_index);
   return batch.count;
 }
 
@@ -266,6 +269,10 @@ void ClientCore::enqueue_batch(std::uint32_t batch_index) {
 TimePoint ClientCore::process_timeouts(TimePoint now) {
   now_ = now;
   previous_poll_time_ = now;
+  record_routed_attempts(now);
+  if (!probed_cards_.empty() && now >= probe_end_time_) [[unlikely]] {
+    probed_cards_.clear();
+  }
   if (is_connected() && silence_timer_.consume_tick(now, directory_.get_view().suspicion_timeout)) {
     process_tick(now);
   }
@@ -293,7 +300,6 @@ TimePoint ClientCore::run_embedded_card(TimePoint now) {
   embedded_card_->advance_clock(now);
   select_steering(now);
   send_queued_batches(now);
-  has_routed_packets_ = false;
   const TimePoint next_time = embedded_card_->process_timeouts(now);
   apply_embedded_verdicts();
   if (step_results_.empty() && !sequencer_.has_released_packets()) [[likely]] {
@@ -315,8 +321,19 @@ IngressSession* ClientCore::get_route(std::size_t ingress_index) const {
   return directory_.get_route(ingress_index);
 }
 
+/// Call before the embedded card can send. Since its input can end a batch, an index may be stale.
+void ClientCore::record_routed_attempts(TimePoint now) {
+  for (const std::uint32_t batch_index : routed_batches_) {
+    if (PacketBatch& batch = pool_.get_batch(batch_index); batch.pending_mask != 0) {
+      batch.record_attempt(now);
+    }
+  }
+  routed_batches_.clear();
+}
+
 void ClientCore::send_queued_packets(TimePoint now) {
   now_ = now;
+  record_routed_attempts(now);
   send_queued_batches(now);
   if (is_steering_) {
     embedded_card_->advance_clock(now);
@@ -343,6 +360,7 @@ bool ClientCore::send_batches(std::size_t ingress_index, TimePoint now) {
     }
     for (const std::uint32_t batch_index : batch_indexes.first(sent_count)) {
       std::replace(ingress.open_batches.begin(), ingress.open_batches.end(), batch_index, kNoBatch);
+      pool_.get_batch(batch_index).record_attempt(now);
       pool_.compact_if_sparse(pool_.get_batch(batch_index));
     }
     ingress.queued_batches.pop_front(sent_count);
@@ -358,11 +376,17 @@ void ClientCore::handle_messages(std::span<const InboundMessage> messages, TimeP
   if (embedded_card_ != nullptr) {
     embedded_card_->advance_clock(now);
   }
-  for (const InboundMessage& message : messages) {
-    if (embedded_card_ != nullptr && !is_session_message(message.bytes)) {
-      embedded_card_->handle_message(message, now);
-    } else if (!handle_message(message, now)) {
-      ++malformed_count_;
+  // A repair in the log would discard the unread verdicts, whose results may be gone after a gap.
+  for (const bool is_data_pass : {true, false}) {
+    for (const InboundMessage& message : messages) {
+      if ((message.channel == Channel::kData) != is_data_pass) {
+        continue;
+      }
+      if (embedded_card_ != nullptr && !is_session_message(message.bytes)) {
+        embedded_card_->handle_message(message, now);
+      } else if (!handle_message(message, now)) {
+        ++malformed_count_;
+      }
     }
   }
   advance_steps();
@@ -379,7 +403,7 @@ bool ClientCore::handle_message(const InboundMessage& message, TimePoint now) {
   if (header->header.type == MessageType::kClusterView) [[unlikely]] {
     const auto view = decode_cluster_view(reader.get_remaining_bytes());
     if (view.has_value()) {
-      directory_.handle_view(*session, *header, *view, now);
+      directory_.handle_view(*session, *header, *view, now - previous_poll_time_, now);
     }
     return view.has_value();
   }
@@ -391,8 +415,10 @@ bool ClientCore::handle_message(const InboundMessage& message, TimePoint now) {
   if (header->header.type != MessageType::kClientVerdicts || reader.is_truncated()) {
     return false;
   }
-  if (session->is_open() && session->apply_header(*header, now)) {
-    session->record_polling_gap(*header, now - previous_poll_time_);
+  if (session->is_open() && session->apply_header(*header, now - previous_poll_time_, now)) {
+    if (session->awaits_clock_reading() || !probed_cards_.empty()) [[unlikely]] {
+      update_probed_cards(*session, now);
+    }
     apply_verdicts(*session, groups);
     if ((header->header.flags & SessionHeader::kRejectedFlag) != 0) {
       requeue_rejected_batches(*session, header->next_batch_sequence);

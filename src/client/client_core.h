@@ -75,8 +75,14 @@ class ClientCore final : public StateMachine,
   bool submit(std::size_t ingress_index, const ParsedPacket& packet, std::uint64_t packet_id,
               TimePoint now);
 
+  /// The application should keep polling until this time, which is at most a suspicion timeout
+  /// away. See CardSession::awaits_clock_reading().
+  TimePoint get_min_poll_end_time() const {
+    return probed_cards_.empty() ? TimePoint::min() : probe_end_time_;
+  }
+
   const FragmentTracker& get_fragment_tracker() const { return fragments_; }
-  bool has_queued_packets() const { return !active_indexes_.empty() || has_routed_packets_; }
+  bool has_queued_packets() const { return !active_indexes_.empty() || !routed_batches_.empty(); }
   /// The part of process_timeouts() that sends submitted packets.
   void send_queued_packets(TimePoint now);
 
@@ -159,6 +165,7 @@ class ClientCore final : public StateMachine,
   std::uint32_t open_batch(BatchAttributes attributes, bool is_ipv6);
   void enqueue_batch(std::uint32_t batch_index);
   IngressSession* get_route(std::size_t ingress_index) const;
+  void record_routed_attempts(TimePoint now);
   void send_queued_batches(TimePoint now);
   bool send_batches(std::size_t ingress_index, TimePoint now);
   bool handle_message(const InboundMessage& message, TimePoint now);
@@ -185,6 +192,7 @@ class ClientCore final : public StateMachine,
   void select_steering(TimePoint now);
   void abandon_embedded_card(TimePoint now);
   void resend_batch(std::uint32_t batch_index);
+  void update_probed_cards(const CardSession& session, TimePoint now);
   void requeue_rejected_batches(CardSession& session, std::uint32_t first_sequence);
   void requeue_batch(std::uint32_t batch_index);
   void restore_queue_order();
@@ -210,8 +218,8 @@ class ClientCore final : public StateMachine,
   std::uint32_t embedded_session_id_ = 0;
   /// `embedded_card_` is the route of every ingress.
   bool is_steering_ = false;
-  /// submit() has passed packets to `embedded_card_` since it last sent requests.
-  bool has_routed_packets_ = false;
+  /// The batches that submit() has passed to `embedded_card_` since the last poll.
+  std::vector<std::uint32_t> routed_batches_;
   std::vector<Ingress> ingresses_;
   /// The ingresses with queued batches.
   std::vector<std::size_t> active_indexes_;
@@ -231,6 +239,9 @@ class ClientCore final : public StateMachine,
   TimePoint last_tick_time_ = TimePoint::max();
   /// Of the last process_timeouts().
   TimePoint previous_poll_time_;
+  /// The cards whose sessions await a reading of their clock, until `probe_end_time_`.
+  std::vector<NodeId> probed_cards_;
+  TimePoint probe_end_time_;
   /// The polling clock. It omits long gaps between polls, so that no packet expires unsent because
   /// the application was busy.
   Duration polling_time_{};

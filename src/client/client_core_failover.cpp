@@ -84,9 +84,23 @@ void ClientCore::resend_batch(std::uint32_t batch_index) {
   for (std::uint64_t mask = batch.pending_mask; mask != 0; mask &= mask - 1) {
     keys[pending_count++] = keys[std::countr_zero(mask)];
   }
+  // The embedded card knows which of its packets had no effect, and has marked the others.
+  if (batch.session != embedded_card_.get()) {
+    batch.mark_resent(batch.pending_mask);
+  }
   batch.prepare_resend();
   resent_count_ += pending_count;
   requeue_batch(batch_index);
+}
+
+void ClientCore::update_probed_cards(const CardSession& session, TimePoint now) {
+  if (probed_cards_.empty()) {
+    probe_end_time_ = now + directory_.get_view().suspicion_timeout;
+  }
+  std::erase(probed_cards_, session.get_node_id());
+  if (session.awaits_clock_reading()) {
+    probed_cards_.push_back(session.get_node_id());
+  }
 }
 
 void ClientCore::requeue_rejected_batches(CardSession& session, std::uint32_t first_sequence) {

@@ -1,5 +1,7 @@
 // The part of ClientCore for packets that wait for their connection, or take several steps.
 
+#include <algorithm>
+
 #include "client/client_core.h"
 
 namespace flowring {
@@ -62,14 +64,12 @@ void ClientCore::advance_steps() {
     }
   }
   step_results_.clear();
-  for (const auto& [step_key, is_single_attempt, follows_payload] :
-       sequencer_.take_released_packets()) {
+  // Only the packets of one millisecond share a batch. Step keys are in submission order.
+  std::vector<ConnectionSequencer::ReleasedPacket> packets = sequencer_.take_released_packets();
+  std::ranges::sort(packets, {}, &ConnectionSequencer::ReleasedPacket::id);
+  for (const auto& [step_key, is_single_attempt] : packets) {
     MultiStepPacket& packet = multi_step_packets_.at(step_key);
     packet.attributes.is_single_attempt = is_single_attempt;
-    // Packets with different waits share no batch, and this wait cannot expire the record.
-    if (follows_payload) {
-      packet.attributes.submission_time = now_;
-    }
     append_step(step_key, packet);
   }
 }

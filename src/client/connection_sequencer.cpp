@@ -63,7 +63,6 @@ void ConnectionSequencer::advance_connection(ConnectionKey key, Connection& conn
 void ConnectionSequencer::release_packets(ConnectionKey key, Connection& connection,
                                           bool follows_failure) {
   Queue& queue = queues_.at(key);
-  const bool follows_payload = is_payload_class(connection.packet_class) && !follows_failure;
   const bool changes_class =
       connection.in_flight_count == 0 &&
       !connection.can_add_packet({key, queue.packets.get_values().front().packet_class,
@@ -81,7 +80,7 @@ void ConnectionSequencer::release_packets(ConnectionKey key, Connection& connect
         !connection.can_add_packet(access)) {
       break;
     }
-    released_packets_.push_back({packet.id, is_single_attempt, follows_payload});
+    released_packets_.push_back({packet.id, is_single_attempt});
     connection.add_packet(access);
     ++released_count;
     if (packet.packet_class == kBarrierClass) {

@@ -41,8 +41,6 @@ class ConnectionSequencer {
     std::uint64_t id;
     /// It is in flight with other classes, so a failure must end it with `timeout`.
     bool is_single_attempt;
-    /// It has waited for a payload, which restarts the record's idle timer.
-    bool follows_payload;
   };
 
   /// `request` is the packet's first step.

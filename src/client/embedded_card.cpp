@@ -79,8 +79,8 @@ std::size_t EmbeddedCard::send_batches(std::span<const std::uint32_t> batch_inde
 void EmbeddedCard::add_verdicts(std::uint32_t /*session_index*/, std::uint32_t batch_id,
                                 std::uint64_t packet_mask, Verdict verdict,
                                 std::uint64_t counted_mask) {
+  verdicts_.emplace_back().assign_fields(packet_mask, batch_id, verdict);
   if (!is_withdrawing_) [[likely]] {
-    verdicts_.emplace_back().assign_fields(packet_mask, batch_id, verdict);
     verdict_counts_.count_packets(verdict, counted_mask);
   }
 }
@@ -93,6 +93,12 @@ void EmbeddedCard::withdraw_batches(std::span<PacketBatch> batches) {
   is_withdrawing_ = true;
   router_.expire_packets(get_router_time());
   flush_all_verdicts();
+  for (const VerdictGroup& group : verdicts_) {
+    if (get_action(group.verdict) != Action::kRefused) {  // Rule 14.
+      batches[group.batch_id].mark_resent(group.packet_mask);
+    }
+  }
+  verdicts_.clear();
   is_withdrawing_ = false;
   batch_count_ = 0;
 }

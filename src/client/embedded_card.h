@@ -74,8 +74,9 @@ class EmbeddedCard final : public IngressSession,
   std::vector<VerdictGroup>& get_verdicts() { return verdicts_; }
   /// Adds the verdicts that wait for the rest of their batch to get_verdicts().
   void flush_all_verdicts() { router_.flush_verdicts(TimePoint::max()); }
-  /// Ends every batch, and writes its pending descriptors to its storage in `batches`. Requires
-  /// that all verdicts are flushed and applied.
+  /// Ends every batch, and writes its pending descriptors to its storage in `batches`. Marks
+  /// those that may have had an effect as re-sent. Requires that all verdicts are flushed and
+  /// applied.
   void withdraw_batches(std::span<PacketBatch> batches);
 
   /// Passes on a fence of this client.

@@ -29,9 +29,12 @@ void PacketBatch::prepare_resend() {
   numbers.keep_packets(pending_mask);
   step_mask = _pext_u64(step_mask, pending_mask);
   pending_mask = stored_mask = make_prefix_mask(count);
+}
+
+void PacketBatch::mark_resent(std::uint64_t packet_mask) {
   is_resent = true;
-  for (std::uint32_t offset = 0; offset < count; ++offset) {
-    get_flags(offset) |= FlowKey<Ipv4Address>::kResentFlag;
+  for (; packet_mask != 0; packet_mask &= packet_mask - 1) {
+    get_flags(std::countr_zero(packet_mask)) |= FlowKey<Ipv4Address>::kResentFlag;
   }
 }
 

@@ -41,7 +41,9 @@ struct alignas(64) PacketBatch : StoredBatch {
     pending_mask = make_prefix_mask(count);
   }
 
-  /// Moves the pending packets to the offsets from 0, drops the others, and marks them re-sent.
+  /// Notes that an attempt of these pending packets may have had an effect.
+  void mark_resent(std::uint64_t packet_mask);
+  /// Moves the pending packets to the offsets from 0, and drops the others.
   void prepare_resend();
 
   /// Sets `packet_ids` to the ids of the pending packets.
@@ -60,9 +62,19 @@ struct alignas(64) PacketBatch : StoredBatch {
             .batch_id = batch_index,
             .wait_ms =
                 static_cast<std::int32_t>(std::clamp<std::int64_t>(wait_ms, INT32_MIN, INT32_MAX)),
+            .first_send_delay_ms = is_resent ? get_first_send_delay_ms() : ClientHeader::kNotResent,
             .first_number = numbers.first,
             .number_mask = numbers.mask};
   }
+
+  /// Requires that the batch has been sent.
+  std::uint16_t get_first_send_delay_ms() const {
+    return std::clamp<std::int64_t>(
+        (first_send_time - submission_time) / std::chrono::milliseconds(1), 0,
+        ClientHeader::kNotResent - 1);
+  }
+  /// Call before each attempt can leave the client.
+  void record_attempt(TimePoint now) { first_send_time = std::min(first_send_time, now); }
 
   bool is_resent = false;
   /// See ClientHeader::kSingleAttemptFlag.
@@ -81,6 +93,7 @@ struct alignas(64) PacketBatch : StoredBatch {
   Duration queueing_start_time{};
   /// When the application submitted its packets, within 1 ms. No record is idle for them since.
   TimePoint submission_time;
+  TimePoint first_send_time = TimePoint::max();
   PacketNumbers numbers;
   std::uint32_t batch_sequence = 0;
   std::uint16_t ingress_index = 0;

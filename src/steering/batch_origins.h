@@ -8,20 +8,40 @@
 
 namespace flowring {
 
-/// For each batch of a RequestPool, when a client submitted its packets and how it numbered them.
-/// Times are those of the process, which omit no gap.
+/// For each batch of a RequestPool, when its packets were submitted and first sent, and how their
+/// client numbered them. Times are those of the process, which omit no gap.
 class BatchOrigins {
  public:
   void record_batch(PendingPacket packet, const ClientHeader& header, TimePoint now) {
-    constexpr Duration kMaxWait = std::chrono::milliseconds(UINT16_MAX);
+    using std::chrono::milliseconds;
     // The clock's drift can shorten the first estimate, and the second lacks the time in transit.
-    const TimePoint submission_time =
-        std::min(TimePoint(std::chrono::nanoseconds(header.submission_ns)),
-                 now - std::chrono::milliseconds(header.wait_ms));
+    const auto estimate_time = [&](milliseconds clock_lag, milliseconds delay) {
+      const TimePoint client_time = now - milliseconds(header.wait_ms);
+      const TimePoint submission_time =
+          std::clamp(TimePoint(Duration(header.submission_ns)), client_time - kMaxWait,
+                     client_time + clock_lag) -
+          clock_lag;
+      return now - std::chrono::floor<milliseconds>(
+                       std::min<Duration>(now - submission_time - delay, kMaxWait));
+    };
     origins_.resize(std::max<std::size_t>(origins_.size(), packet.get_batch_index() + 1));
-    const auto wait = std::chrono::floor<std::chrono::milliseconds>(
-        now - std::max(submission_time, now - kMaxWait));
-    origins_[packet.get_batch_index()] = {now - wait, {header.number_mask, header.first_number}};
+    origins_[packet.get_batch_index()] = {
+        estimate_time({}, {}),
+        header.first_send_delay_ms == ClientHeader::kNotResent
+            ? TimePoint::max()
+            : estimate_time(milliseconds(header.clock_lag_ms),
+                            milliseconds(header.first_send_delay_ms)),
+        {header.number_mask, header.first_number}};
+  }
+
+  /// Call for each attempt of a packet.
+  void record_attempt(PendingPacket packet, TimePoint now) {
+    TimePoint& first_send_time = origins_[packet.get_batch_index()].first_send_time;
+    first_send_time = std::min(first_send_time, now);
+  }
+  /// No attempt of the packet has acted earlier. Requires record_attempt().
+  TimePoint get_first_send_time(PendingPacket packet) const {
+    return origins_[packet.get_batch_index()].first_send_time;
   }
 
   TimePoint get_submission_time(PendingPacket packet) const {
@@ -32,8 +52,11 @@ class BatchOrigins {
   }
 
  private:
+  static constexpr Duration kMaxWait = std::chrono::milliseconds(UINT16_MAX);
+
   struct Origin {
     TimePoint submission_time;
+    TimePoint first_send_time;
     PacketNumbers numbers;
   };
 

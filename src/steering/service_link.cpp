@@ -85,27 +85,36 @@ bool ServiceLink::send_requests(Context& context, TimePoint now) {
     return context.origins.get_submission_time(packet) <=
            process_time - std::chrono::milliseconds(1);
   });
+  const Duration clock_lag = clock_.get_max_lag();
+  const auto get_attempt_age_ms = [&](PendingPacket packet) {
+    return to_saturated_ms(process_time + clock_lag - context.origins.get_first_send_time(packet));
+  };
+  const bool has_attempt_ages = (has_waits || clock_lag != Duration::zero()) &&
+                                std::ranges::any_of(packets, [&](PendingPacket packet) {
+                                  return context.pool.is_resent(packet);
+                                });
   const TimePoint deadline =
       std::min(now, oldest_arrival_time) + context.omitted_time + context.max_hold;
   alignas(64) std::array<std::byte, kMaxMessageSize> message;
   // A copy of a local header would stall on its narrow stores.
   new (message.data()) RequestsHeader{
       .header = {.type = MessageType::kRequests,
-                 .flags = static_cast<std::uint8_t>(context.request_flags |
-                                                    (has_waits ? RequestsHeader::kWaitsFlag : 0)),
+                 .flags = static_cast<std::uint8_t>(
+                     context.request_flags | (has_waits ? RequestsHeader::kWaitsFlag : 0) |
+                     (has_attempt_ages ? RequestsHeader::kAttemptAgesFlag : 0)),
                  .fence_number = fence_number_,
                  .ring_version = context.ring_version},
       .batch_id = next_batch_id_,
       .count = static_cast<std::uint16_t>(packet_count),
       .send_offset_ms = to_saturated_ms(now - std::min(now, oldest_arrival_time) +
-                                        clock_.get_drift_margin(process_time)),
+                                        clock_.get_drift_margin(process_time) + clock_lag),
       .deadline_ns = clock_.compute_deadline(deadline, process_time)};
   std::byte* end = context.pool.write_requests(packets, remainders_.get_expansion(),
                                                &message[sizeof(RequestsHeader)]);
   const bool has_device_paths = (context.request_flags & RequestsHeader::kDevicePathsFlag) != 0;
-  const std::size_t added_size = sizeof(std::uint64_t) +
-                                 (has_device_paths ? sizeof(DevicePathId) : 0) +
-                                 (has_waits ? sizeof(std::uint16_t) : 0);
+  const std::size_t added_size =
+      sizeof(std::uint64_t) + (has_device_paths ? sizeof(DevicePathId) : 0) +
+      (has_waits ? sizeof(std::uint16_t) : 0) + (has_attempt_ages ? sizeof(std::uint16_t) : 0);
   if (end - message.data() + packet_count * added_size > message.size()) [[unlikely]] {
     return send_batch(context, packet_count / 2, now);
   }
@@ -115,13 +124,19 @@ bool ServiceLink::send_requests(Context& context, TimePoint now) {
       std::memcpy(std::exchange(end, end + sizeof value), &value, sizeof value);
     }
   };
-  write_column([&](PendingPacket packet) { return context.origins.get_packet_number(packet); });
+  write_column([&](PendingPacket packet) {
+    context.origins.record_attempt(packet, process_time);
+    return context.origins.get_packet_number(packet);
+  });
   if (has_device_paths) {
     write_column(
         [&](PendingPacket packet) { return context.pool.get_batch(packet).device_path_id; });
   }
   if (has_waits) [[unlikely]] {
     write_column(get_wait_ms);
+  }
+  if (has_attempt_ages) [[unlikely]] {
+    write_column(get_attempt_age_ms);
   }
   if (!context.fences.forward_fences(context.sink, node_id_, context.ring_version, process_time) ||
       !context.sink.send_message(node_id_, Channel::kData, {ByteSpan(message.data(), end)})) {

@@ -35,6 +35,8 @@ class alignas(64) ServiceLink {
     /// See PacketRouter::omit_time().
     Duration omitted_time{};
     BatchOrigins origins{};
+    /// See PacketRouter::set_polling_gap().
+    Duration polling_gap{};
   };
 
   /// Receives a packet and whether its current attempt was sent. Returns true to take the packet.
@@ -157,7 +159,7 @@ class alignas(64) ServiceLink {
     if (!clock_.has_reading(now + context.omitted_time)) [[unlikely]] {
       suspend_sending();
     }
-    clock_.record_reading(header.clock_ns, now + context.omitted_time);
+    clock_.record_reading(header.clock_ns, now + context.omitted_time, context.polling_gap);
     if (header.header.type == MessageType::kReplies) {
       round_trip_.record_reply(header.batch_id, now);
     }

@@ -31,6 +31,7 @@ struct ClientHeader {
   /// re-sent.
   static constexpr std::uint8_t kSingleAttemptFlag = 2;
   static constexpr std::uint32_t kMaxCount = 64;
+  static constexpr std::uint16_t kNotResent = UINT16_MAX;
 
   /// How long the batch has waited in the client while that polled. It uses a field that batches do
   /// not need.
@@ -54,7 +55,10 @@ struct ClientHeader {
   std::int64_t submission_ns = INT64_MAX;
   /// The time since then, on the client's clock.
   std::int32_t wait_ms = 0;
-  std::uint32_t reserved = 0;
+  /// `submission_ns` may be too high by this much. See PeerClock::get_max_lag().
+  std::uint16_t clock_lag_ms = 0;
+  /// Of a re-sent batch: the time from its submission until it first left the client.
+  std::uint16_t first_send_delay_ms = kNotResent;
   /// See PacketNumbers.
   std::uint64_t first_number = 0;
   std::uint64_t number_mask = UINT64_MAX;

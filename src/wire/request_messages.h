@@ -31,9 +31,12 @@ struct RequestsHeader {
   /// A bit of `header.flags`: the DevicePathId of each request follows the numbers. Otherwise all
   /// are 0.
   static constexpr std::uint8_t kDevicePathsFlag = 2;
-  /// A bit of `header.flags`: the message ends with a std::uint16_t for each request, the
-  /// milliseconds from its submission in a client until the batch was sent. Otherwise all are 0.
+  /// A bit of `header.flags`: a std::uint16_t for each request comes next, the milliseconds from
+  /// its submission in a client until the batch was sent. Otherwise all are 0.
   static constexpr std::uint8_t kWaitsFlag = 4;
+  /// A bit of `header.flags`: the message ends with another std::uint16_t for each request, the
+  /// milliseconds from its packet's first attempt at the earliest. Otherwise they equal the waits.
+  static constexpr std::uint8_t kAttemptAgesFlag = 8;
 
   MessageHeader header;
   /// Increases with each batch, modulo 2^32. With an index, it identifies one attempt.

@@ -30,6 +30,30 @@ bool may_have_expired(const Flow& flow, const Operation& operation, const Timeou
   });
 }
 
+/// Rule 6: returns true if a concurrent packet may have deleted the record as expired while
+/// `operation` was delayed. The owner then cannot give it a verdict.
+bool is_overtaken_by_expiry(const Flow& flow, const Operation& operation,
+                            const Settings& settings) {
+  std::optional<TimePoint> activity_time;
+  bool has_concurrent_miss = false;
+  for (const Operation& other : flow.operations) {
+    const bool is_established = other.verdict == kAcceptEstablished;
+    if (!other.verdict || other.end_time >= operation.start_time) {
+      has_concurrent_miss |= &other != &operation && !is_established;
+    } else if (other.verdict == kAcceptNew ||
+               (is_established && other.packet.kind == PacketKind::kData)) {
+      activity_time = other.start_time;
+    }
+  }
+  const Timeouts& timeouts = settings.timeouts;
+  const Duration min_timeout =  // Allows for clock drift.
+      std::min({timeouts.tcp_closed_ms, timeouts.tcp_half_open_ms, timeouts.udp_unreplied_ms}) *
+      990us;
+  return has_concurrent_miss && activity_time &&
+         operation.end_time - *activity_time >= min_timeout &&
+         operation.end_time - operation.start_time >= settings.suspicion_timeout / 2;
+}
+
 }  // namespace
 
 Simulation::Simulation(Environment& environment, const ClusterConfig& config)
@@ -110,7 +134,9 @@ void Simulation::check_result(const Flow& flow, const Operation& operation) {
     const Reason reason = get_reason(*operation.verdict);
     const bool is_full = reason == Reason::kTableFull || reason == Reason::kReplicaFull ||
                          reason == Reason::kUnconfirmedQuota;
-    if (!(is_full ? expectations.allows_full_table : expectations.allows_unavailability)) {
+    if (!(is_full ? expectations.allows_full_table : expectations.allows_unavailability) &&
+        !(reason == Reason::kUnavailable &&
+          is_overtaken_by_expiry(flow, operation, cluster.config.settings))) {
       throw Violation("needless refusal or timeout: {}", format_operation(flow, operation));
     }
   }

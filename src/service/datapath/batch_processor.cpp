@@ -119,6 +119,10 @@ bool BatchProcessor::add_batch(const InboundMessage& message, TimePoint now) {
   const std::uint16_t* waits_ms = (header->header.flags & RequestsHeader::kWaitsFlag) != 0
                                       ? reader.read_array<std::uint16_t>(header->count).data()
                                       : nullptr;
+  const std::uint16_t* attempt_ages_ms =
+      (header->header.flags & RequestsHeader::kAttemptAgesFlag) != 0
+          ? reader.read_array<std::uint16_t>(header->count).data()
+          : waits_ms;
   if (reader.is_truncated()) {
     return false;
   }
@@ -126,20 +130,18 @@ bool BatchProcessor::add_batch(const InboundMessage& message, TimePoint now) {
     backlog_.get_queue_delay().record_standing_queue(now);
   }
   const ReplyLink link = replies_.find_or_add_link(message.sender);
-  ::new (batches_.extend_back(1))
-      Batch{message.sender,
-            header,
-            *requests,
-            request_count_,
-            request_count_ + header->count,
-            {{link, header->batch_id, 0, true},
-             header->header.ring_version,
-             now,
-             0,
-             to_tick_ms(compute_send_time(*header, settings_.max_hold, now))},
-            packet_numbers,
-            device_path_ids,
-            waits_ms};
+  const std::uint32_t send_ms = to_tick_ms(compute_send_time(*header, settings_.max_hold, now));
+  ::new (batches_.extend_back(1)) Batch{
+      message.sender,
+      header,
+      *requests,
+      request_count_,
+      request_count_ + header->count,
+      {{link, header->batch_id, 0, true}, header->header.ring_version, now, 0, send_ms, send_ms},
+      packet_numbers,
+      device_path_ids,
+      waits_ms,
+      attempt_ages_ms};
   request_count_ += header->count;
   return true;
 }
@@ -368,6 +370,9 @@ template <typename Address>
     }
     if (batch->waits_ms != nullptr) [[unlikely]] {
       staged->origin.submission_ms -= batch->waits_ms[index];
+    }
+    if (batch->attempt_ages_ms != nullptr) [[unlikely]] {
+      staged->origin.first_send_ms -= batch->attempt_ages_ms[index];
     }
     staged->reply = &verdicts_[lookup->tag];
     staged->was_held = false;

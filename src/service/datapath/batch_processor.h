@@ -58,6 +58,8 @@ class BatchProcessor {
     const DevicePathId* device_path_ids;
     /// nullptr without RequestsHeader::kWaitsFlag.
     const std::uint16_t* waits_ms;
+    /// `waits_ms` without RequestsHeader::kAttemptAgesFlag.
+    const std::uint16_t* attempt_ages_ms;
 
     std::uint32_t get_request_count() const { return end_index - first_index; }
   };

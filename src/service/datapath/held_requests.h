@@ -19,6 +19,8 @@ struct RequestOrigin {
   DevicePathId device_path_id = 0;
   /// to_tick_ms() of when a client submitted the packet.
   std::uint32_t submission_ms = 0;
+  /// Of a re-sent packet: to_tick_ms() of its first attempt, at the earliest.
+  std::uint32_t first_send_ms = 0;
   /// See PacketNumbers.
   std::uint64_t packet_number = 0;
 };

@@ -21,6 +21,19 @@ Verdict make_refusal(const Request<Address>& request, Reason reason) {
   return make_verdict(request.is_resent() ? Action::kTimeout : Action::kRefused, reason);
 }
 
+/// Returns false for commands and fragments, and for the packets that the policy alone can decide.
+bool needs_connection_record(PacketKind kind) {
+  return kind < PacketKind::kLaterFragment && !is_stateless(kind) && kind != PacketKind::kTcpSyn &&
+         kind != PacketKind::kSctpInit && kind != PacketKind::kDeleteRecord &&
+         kind != PacketKind::kLoadRecord;
+}
+
+/// Converts a to_tick_ms() value that is within 24 days of `now`.
+TimePoint to_time_point(std::uint32_t tick_ms, TimePoint now) {
+  return std::chrono::floor<std::chrono::milliseconds>(now) +
+         std::chrono::milliseconds(static_cast<std::int32_t>(tick_ms - to_tick_ms(now)));
+}
+
 template <typename Value>
 bool has_same_bytes(const Value& left, const Value& right) {
   static_assert(std::has_unique_object_representations_v<Value>);
@@ -130,6 +143,24 @@ bool RequestExecutor::handle_remainders(ByteSpan message, TimePoint now) {
   }
 }
 
+/// Rule 6: replaces the `drop` of a packet without a record if one that had not expired at the
+/// packet's submission may have been deleted while it waited. A wait of less than a suspicion
+/// timeout is ordinary, and the packet then counts as concurrent with the one that deleted it.
+template <typename Address>
+void RequestExecutor::refuse_uncertain_miss(StagedRequest<Address>& staged, TimePoint now) const {
+  const std::uint32_t submission_ms = staged.origin.submission_ms;
+  const Settings& settings = state_.get_settings();
+  if (std::chrono::milliseconds(to_tick_ms(now) - submission_ms) >= settings.suspicion_timeout &&
+      get_action(staged.decision.verdict) == Action::kDrop &&
+      needs_connection_record(staged.request.get_kind()) &&
+      staged.partition->get_expiry_history().may_have_expired_since(
+          get_flow_tag(staged.request.id), to_time_point(submission_ms, now), settings.max_hold))
+      [[unlikely]] {
+    staged.decision = {
+        {}, kNoRule, make_refusal(staged.request, Reason::kUnavailable), RecordChange::kNone};
+  }
+}
+
 template <typename Address>
 void RequestExecutor::decide_request(StagedRequest<Address>& staged, TimePoint now) {
   Slot& slot = *staged.slot;
@@ -138,6 +169,7 @@ void RequestExecutor::decide_request(StagedRequest<Address>& staged, TimePoint n
     staged.decided_value = {};
     ::new (&staged.decision) Decision(decide_without_record(staged.request, rules, to_tick_ms(now),
                                                             staged.origin.device_path_id));
+    refuse_uncertain_miss(staged, now);
     return;
   }
   Partition& partition = *staged.partition;
@@ -155,6 +187,9 @@ void RequestExecutor::decide_request(StagedRequest<Address>& staged, TimePoint n
   ::new (&staged.decision)
       Decision(decide_packet(staged.request, is_live ? &value : nullptr, rules, to_tick_ms(now),
                              path_ids, to_tick_ms(now) - submission_ms));
+  if (!is_live) [[unlikely]] {
+    refuse_uncertain_miss(staged, now);
+  }
   // A backfill may have given the replica the expiry time that this packet preceded.
   if (staged.decision.change == RecordChange::kLocal &&
       staged.decision.value.last_seen_ms != value.last_seen_ms &&
@@ -275,6 +310,14 @@ template <typename Address>
       [[unlikely]] {
     return await_exact_age(staged, now);
   }
+  if (is_connection(slot.value.state) && decision.has_expired) [[unlikely]] {
+    // Earlier timeouts can have ended the record before the present ones would.
+    const std::uint32_t timeout_ms =
+        get_timeout_ms(request.key, slot.value, *policy_.get_rules().timeouts);
+    partition.get_expiry_history().record_flow_expiry(
+        get_flow_tag(request.id), std::min(to_time_point(slot.value.last_seen_ms + timeout_ms, now),
+                                           to_time_point(staged.origin.submission_ms, now)));
+  }
   if (decision.change == RecordChange::kCreate && has_replica) {
     return create_record(staged, now);
   }
@@ -366,7 +409,7 @@ template <typename Address>
   const std::uint32_t now_ms = to_tick_ms(now);
   EarlierAttempts attempts = store_.get_result_log().find_attempts(
       partition.get_results(), get_flow_tag(request.id), origin.packet_number,
-      now_ms - origin.submission_ms, now_ms);
+      now_ms - origin.first_send_ms, now_ms);
   // A merge can still bring the result. Later payloads and lookups would overtake one that waited.
   if (!attempts.verdict && !partition.is_complete() && !is_payload_kind(request.get_kind()) &&
       !is_lookup(request.get_kind())) {

@@ -92,6 +92,8 @@ class RequestExecutor {
   template <typename Address>
   void decide_request(StagedRequest<Address>& staged, TimePoint now);
   template <typename Address>
+  void refuse_uncertain_miss(StagedRequest<Address>& staged, TimePoint now) const;
+  template <typename Address>
   std::optional<Verdict> authorize_request(StagedRequest<Address>& staged, TimePoint now);
   bool find_key(Ipv6Request& request) const;
   template <typename Address>

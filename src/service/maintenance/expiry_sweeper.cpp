@@ -188,6 +188,9 @@ void ExpirySweeper::write_slot(Partition& partition, const RecordTable& table, S
   if (!value.is_live()) {
     ++deleted_record_count_;
     expiry_excess_ += kEntriesPerExpiredRecord;
+    if (is_connection(slot.value.state)) {
+      partition.get_expiry_history().record_expiry(now - state_.get_settings().max_hold);
+    }
   }
   const bool saves_acks = has_saved_acks(value) && !has_saved_acks(slot.value);
   replicator_.write_value(partition, table, slot, value, now);

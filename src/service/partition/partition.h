@@ -10,6 +10,7 @@
 
 #include "base/clock.h"
 #include "cluster/assignment.h"
+#include "service/partition/expiry_history.h"
 #include "service/partition/merged_results.h"
 #include "service/replication/peer_table.h"
 #include "table/record_table.h"
@@ -146,6 +147,7 @@ class alignas(kCacheLineSize) Partition {
   bool is_complete() const { return copy_.is_complete(); }
   RecordTable& get_table(bool is_ipv6) { return copy_.get_table(is_ipv6); }
 
+  ExpiryHistory& get_expiry_history() { return expiry_history_; }
   ResultChain& get_results() { return copy_.results; }
   MergedResults& get_merged_results() {
     if (merged_results_ == nullptr) {
@@ -270,6 +272,7 @@ class alignas(kCacheLineSize) Partition {
 
   /// Call before the role changes, and again when the wait of rule 3 ends.
   void record_promotion(TimePoint now) {
+    expiry_history_.record_takeover(now);
     has_only_older_records_ =
         role_ == PartitionRole::kOwner && to_tick_ms(term_start_time_) != to_tick_ms(now);
     promoted_at_ = now;
@@ -316,6 +319,7 @@ class alignas(kCacheLineSize) Partition {
   std::vector<Copy> merged_sources_;
   std::unique_ptr<MergedResults> merged_results_;
   TimePoint term_start_time_;
+  ExpiryHistory expiry_history_;
   EntryCursor promotion_cursor_{EntryCursor::kEndPosition};
   /// The last write with which the expiry sweep marked acknowledgement numbers as saved.
   WriteNumber saved_acks_write_number_ = 0;

@@ -262,6 +262,7 @@ void StreamReceiver::store_results(NodeId sender, Partition& partition, const It
   } else if (item.type == ItemType::kRelease && is_current_term &&
              partition->get_role() == PartitionRole::kAwaitingRelease) {
     store_.set_role(*partition, PartitionRole::kOwner);
+    partition->get_expiry_history().record_takeover(now);
     reporter_.report_active_transfer(*partition, now);
     executor_.schedule_retry();
   }

@@ -145,6 +145,38 @@ TEST_F(EmbeddedCardTest, packet_survives_a_pause_of_its_client_without_a_second_
   EXPECT_FALSE(flow_.operations[operation].is_resent);
 }
 
+TEST_F(EmbeddedCardTest, unread_verdict_precedes_a_repair_after_a_polling_gap) {
+  resume_controller();
+  open_connection();
+  const auto cut = cut_data(a_, client_);
+  const std::uint32_t operation = submit_packet(kFin);
+  client_.pause_process();
+  b_.crash_process(true);
+  environment_.run_for(100ms);
+  network_.remove_cut(cut);
+  environment_.run_for(settings_.max_hold);
+  client_.resume_process();
+  EXPECT_EQ(wait_for_verdict(operation), kAcceptEstablished);
+  EXPECT_FALSE(flow_.operations[operation].is_resent);
+}
+
+// A link without a reading of the owner's clock delivers nothing.
+TEST_F(EmbeddedCardTest, rejected_packet_is_not_marked_as_resent_after_a_second_polling_gap) {
+  const auto cut = cut_data(a_, client_);
+  client_.pause_process();
+  const std::uint32_t operation = submit_packet(kSyn);
+  environment_.run_for(settings_.max_hold);
+  client_.resume_process();
+  environment_.run_for(2ms);
+  client_.pause_process();
+  network_.remove_cut(cut);
+  environment_.run_for(settings_.max_hold);
+  client_.resume_process();
+  EXPECT_EQ(wait_for_verdict(operation), kAcceptNew);
+  EXPECT_FALSE(is_steering());
+  EXPECT_FALSE(flow_.operations[operation].is_resent);
+}
+
 /// No standalone interface card has packets, so only the clients can report a service card.
 class LoadedEmbeddedCardTest : public LoadedScenario {
  protected:

@@ -7,6 +7,8 @@
 namespace flowring::simulation {
 namespace {
 
+constexpr Verdict kRefused = make_verdict(Action::kRefused, Reason::kUnavailable);
+
 class RecordExpiryTest : public Scenario {
  protected:
   RecordExpiryTest() : Scenario(make_long_hold_config()) {}
@@ -27,6 +29,18 @@ class RecordExpiryTest : public Scenario {
   void open_almost_expired_connection() {
     open_connection();
     environment_.run_for(kIdleTimeout - 100ms);
+  }
+
+  /// The packet waits behind `first_packet`, whose verdict the paused client does not read.
+  std::uint32_t submit_packet_before_polling_gap(const Packet& packet,
+                                                 const Packet& first_packet = kLookup) {
+    Process& client = simulation_.clients.get_process(0);
+    const auto cut = cut_data(interface_, client);
+    submit_packet(first_packet);
+    const auto operation = submit_packet(packet);
+    client.pause_process();
+    network_.remove_cut(cut);
+    return operation;
   }
 
   void set_idle_timeout(std::chrono::milliseconds timeout) {
@@ -132,7 +146,45 @@ TEST_F(RecordExpiryTest, record_does_not_expire_while_its_packet_awaits_a_poll) 
   network_.remove_cut(cut);
   environment_.run_for(7s);
   client.resume_process();
+  EXPECT_EQ(wait_for_verdict(syn_ack), kRefused);
   EXPECT_KNOWN_ISSUE(EXPECT_EQ(wait_for_verdict(syn_ack), kAcceptEstablished));
+}
+
+TEST_F(RecordExpiryTest, new_owner_does_not_drop_a_packet_whose_record_expired_in_a_polling_gap) {
+  open_almost_expired_connection();
+  const auto data = submit_packet_before_polling_gap(kData);
+  environment_.run_for(4s);
+  ASSERT_EQ(count_records(a_), 0);
+  add_complete_replica(c_);
+  commit_step(StepKind::kTransfer, c_);
+  simulation_.clients.get_process(0).resume_process();
+  EXPECT_EQ(wait_for_verdict(data), kRefused);
+}
+
+TEST_F(RecordExpiryTest, promoted_replica_does_not_drop_a_packet_whose_record_expired_in_a_gap) {
+  open_almost_expired_connection();
+  const auto data = submit_packet_before_polling_gap(kData);
+  environment_.run_for(4s);
+  crash_and_repair(a_, c_);
+  simulation_.clients.get_process(0).resume_process();
+  EXPECT_EQ(wait_for_verdict(data), kRefused);
+}
+
+TEST_F(RecordExpiryTest, waiting_packet_is_not_dropped_after_a_later_one_has_deleted_its_record) {
+  open_almost_expired_connection();
+  const auto cut = cut_data(interface_, a_);
+  const auto data = submit_packet(kData);
+  environment_.run_for(200ms);
+  EXPECT_EQ(decide_packet({PacketKind::kData, true}, kSecondIngress), kDropUnknown);
+  network_.remove_cut(cut);
+  EXPECT_EQ(wait_for_verdict(data), kRefused);
+}
+
+TEST_F(RecordExpiryTest, unknown_packet_is_dropped_after_a_polling_gap_without_an_expiry) {
+  const auto data = submit_packet_before_polling_gap(kData);
+  environment_.run_for(4s);
+  simulation_.clients.get_process(0).resume_process();
+  EXPECT_EQ(wait_for_verdict(data), kDropUnknown);
 }
 
 TEST_F(RecordExpiryTest, record_does_not_expire_while_its_packet_waits_behind_a_lookup) {
@@ -143,6 +195,27 @@ TEST_F(RecordExpiryTest, record_does_not_expire_while_its_packet_waits_behind_a_
   environment_.run_for(500ms);
   a_.resume_process();
   EXPECT_EQ(wait_for_verdict(data), kAcceptEstablished);
+}
+
+// A client's ACK before the SYN-ACK is invalid, and does not restart the idle timer.
+TEST_F(RecordExpiryTest, record_does_not_expire_while_its_packet_waits_behind_an_invalid_one) {
+  ASSERT_EQ(decide_packet(kSyn), kAcceptNew);
+  environment_.run_for(cluster_.config.settings.timeouts.tcp_half_open_ms * 1ms - 100ms);
+  a_.pause_process();
+  const auto data = submit_packet(kData);
+  const auto syn_ack = submit_packet(kSynAck);
+  environment_.run_for(500ms);
+  a_.resume_process();
+  ASSERT_EQ(wait_for_verdict(data), kDropInvalid);
+  EXPECT_EQ(wait_for_verdict(syn_ack), kAcceptEstablished);
+}
+
+TEST_F(RecordExpiryTest, record_does_not_expire_while_its_packet_awaits_a_poll_behind_a_payload) {
+  open_connection();
+  const auto fin = submit_packet_before_polling_gap(kFin, kData);
+  environment_.run_for(kIdleTimeout + 500ms);
+  simulation_.clients.get_process(0).resume_process();
+  EXPECT_EQ(wait_for_verdict(fin), kAcceptEstablished);
 }
 
 TEST_F(RecordExpiryTest, small_card_deletes_an_expired_record_within_a_second) {

@@ -46,6 +46,20 @@ class WriteResultTest : public Scenario {
     commit_step(StepKind::kTransfer, c_);
   }
 
+  /// A FIN waits in the paused client until C has a copy whose results start after its submission.
+  void keep_fin_unsent_through_a_backfill() {
+    open_connection();
+    const auto cut = cut_data(interface_, client_);
+    submit_packet(kLookup);
+    operation_ = submit_packet(kFin);
+    client_.pause_process();
+    network_.remove_cut(cut);
+    ASSERT_EQ(decide_packet({PacketKind::kTcpFin, true}, kSecondIngress), kAcceptEstablished);
+    environment_.run_for(3 * cluster_.config.settings.max_hold);
+    add_complete_replica(c_);
+    commit_step(StepKind::kRemoveReplica, b_);
+  }
+
   void expect_open_successor() {
     EXPECT_EQ(decide_packet(kSynAck, kSecondIngress), kAcceptEstablished);
   }
@@ -152,6 +166,23 @@ TEST_F(WriteResultTest, packet_that_reached_no_card_survives_a_long_polling_gap)
   move_partition();
   const Verdict verdict = resend_packet();
   EXPECT_KNOWN_ISSUE(EXPECT_EQ(verdict, kAcceptEstablished));
+}
+
+TEST_F(WriteResultTest, packet_first_sent_after_a_polling_gap_survives_its_owners_crash) {
+  keep_fin_unsent_through_a_backfill();
+  cut_data(interface_, a_);
+  client_.resume_process();
+  environment_.run_for(5ms);
+  crash_and_repair(a_, d_);
+  EXPECT_EQ(wait_for_verdict(operation_), kAcceptEstablished);
+  EXPECT_TRUE(flow_.operations[operation_].is_resent);
+}
+
+TEST_F(WriteResultTest, packet_first_sent_after_a_polling_gap_survives_its_interface_card) {
+  keep_fin_unsent_through_a_backfill();
+  commit_step(StepKind::kTransfer, c_);
+  cut_data(client_, interface_);
+  EXPECT_EQ(resend_packet(), kAcceptEstablished);
 }
 
 class DatagramResultTest : public WriteResultTest {

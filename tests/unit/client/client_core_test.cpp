@@ -1,4 +1,5 @@
-#include "support/known_issue.h"
+#include <malloc.h>
+
 #include "unit/client/client_core_fixture.h"
 
 namespace flowring {
@@ -288,18 +289,36 @@ TEST_F(ClientCoreTest, rarely_polling_client_meets_its_deadline_after_an_idle_pe
   now += 12s;
   submit_packet(0, 0);
   run_for(0s);
-  // The card has the client's clock and replies at once. The client reads that at its next poll.
+  // The card has the client's clock and replies at once. The client reads that at its next poll,
+  // or during one that ClientCore prolongs.
   bool is_admitted = false;
-  for (int poll_count = 0; poll_count < 25 && !is_admitted; ++poll_count) {
+  for (int reply_count = 0; reply_count < 3 && !is_admitted; ++reply_count) {
     for (const MessageBytes& message : sink.take_messages(kCardA)) {
       is_admitted |=
           ByteReader(message).read_value<ClientHeader>()->deadline_ns >= to_clock_ns(now);
     }
     sessions[kCardA].clock_ns = to_clock_ns(now);
-    now += view.max_hold;
+    now += core.get_min_poll_end_time() > now ? 1ms : view.max_hold;
     deliver_message(kCardA, {MessageType::kClientVerdicts, SessionHeader::kRejectedFlag}, 0, {});
   }
   EXPECT_TRUE(is_admitted);
+}
+
+TEST_F(ClientCoreTest, poll_after_a_long_gap_awaits_one_answer_for_at_most_a_suspicion_timeout) {
+  core.submit<Ipv4Address>(0, std::vector<Ipv4Descriptor>(1000), 0, now);
+  receive_packets(kCardA);
+  const auto reject_batches = [&] {
+    now += view.max_hold;
+    sessions[kCardA].next_batch_sequence = 0;
+    deliver_message(kCardA, {MessageType::kClientVerdicts, SessionHeader::kRejectedFlag}, 0, {});
+  };
+  reject_batches();
+  EXPECT_EQ(core.get_min_poll_end_time(), now + view.suspicion_timeout);
+  const std::vector<Ipv4Descriptor> first_packets = receive_packets(kCardA);
+  EXPECT_THAT(first_packets, SizeIs(5 * 64));
+  answer_packets(kCardA, {}, kAccept);
+  EXPECT_LT(core.get_min_poll_end_time(), now);
+  EXPECT_THAT(receive_packets(kCardA), SizeIs(1000 - first_packets.size()));
 }
 
 TEST_F(ClientCoreTest, fence_outlasts_the_deadline_of_a_rarely_polling_client) {
@@ -317,8 +336,8 @@ TEST_F(ClientCoreTest, fence_outlasts_the_deadline_of_a_rarely_polling_client) {
   const MessageBytes message = sink.take_messages(kCardB).at(0);
   const std::chrono::milliseconds lifetime(read_fences(message).back().lifetime_ms);
   EXPECT_GE(to_clock_ns(now + lifetime - 3 * view.max_hold), deadline_ns);
-  // The card admits the batch until then, so it can act over twice `max_hold` after it has left.
-  EXPECT_KNOWN_ISSUE(EXPECT_LE(deadline_ns, to_clock_ns(now + view.max_hold)));
+  // The card admits the batch until then, and holds it for another `max_hold`.
+  EXPECT_LE(deadline_ns, to_clock_ns(now + view.max_hold));
 }
 
 TEST_F(ClientCoreTest, last_card_is_discovered_soon_after_its_restart) {
@@ -351,7 +370,43 @@ TEST_F(ClientCoreTest, unread_message_dates_no_packet_before_its_submission) {
   run_for(0s);
   const std::int64_t submission_ns =
       ByteReader(sink.take_messages(kCardA).at(0)).read_value<ClientHeader>()->submission_ns;
-  EXPECT_KNOWN_ISSUE(EXPECT_GE(submission_ns, to_clock_ns(now - 5ms)));
+  EXPECT_GE(submission_ns, to_clock_ns(now - 5ms));
+}
+
+TEST_F(ClientCoreTest, rarely_polling_client_dates_its_packets_within_5_ms) {
+  now += 11s;
+  for (std::uint32_t packet_id = 0; packet_id < 200; ++packet_id) {
+    submit_packet(0, packet_id);
+    run_for(0s);
+    const ClientHeader header =
+        *ByteReader(sink.take_messages(kCardA).at(0)).read_value<ClientHeader>();
+    if (packet_id >= 2) {
+      ASSERT_NEAR(header.submission_ns, to_clock_ns(now), 5e6) << packet_id;
+    }
+    sessions[kCardA].clock_ns = to_clock_ns(now);
+    ++sessions[kCardA].next_batch_sequence;
+    now += 700ms;
+    const VerdictGroup group{1, header.batch_id, kAccept, {}};
+    deliver_message(kCardA, {MessageType::kClientVerdicts}, 1, to_bytes(group));
+  }
+}
+
+TEST_F(ClientCoreTest, unsent_batch_of_one_packet_takes_under_1_kb) {
+  constexpr std::uint32_t kPacketCount = 8000;
+  const auto submit_packets = [&](std::uint32_t begin, std::uint32_t end) {
+    for (std::uint32_t packet_id = begin; packet_id < end; ++packet_id, now += 1ms) {
+      submit_packet(0, packet_id);
+    }
+  };
+  submit_packets(0, kPacketCount / 4);
+  const std::size_t initial_byte_count = mallinfo2().uordblks;
+  submit_packets(kPacketCount / 4, kPacketCount);
+  EXPECT_LT(mallinfo2().uordblks - initial_byte_count, 1000 * kPacketCount * 3 / 4);
+  const std::vector<Ipv4Descriptor> packets = receive_packets(kCardA);
+  ASSERT_THAT(packets, SizeIs(kPacketCount));
+  for (std::uint32_t packet_id = 0; packet_id < kPacketCount; ++packet_id) {
+    ASSERT_THAT(packets[packet_id], IsAttempt(packet_id, false));
+  }
 }
 
 TEST_F(ClientCoreTest, last_card_is_awaited_through_a_pause) {
