@@ -105,6 +105,7 @@ void FragmentTracker::add_fragment(const Origin& origin, const PacketSteps<Addre
       datagram.superseded_write = datagram.last_write;
     }
     datagram.is_first_undecided = true;
+    datagram.first_fragment_time = now_;
     const std::size_t connection_hash = hash_connection(steps.get_descriptor());
     submit_deferred_fragment(connection_hash);
     if (header.checksum.type == FragmentChecksum::Type::kNone) {
@@ -505,6 +506,7 @@ void FragmentTracker::submit_step(DatagramIterator iterator, Runs::iterator run_
   }
   const bool is_non_blocking = step == kPeek || (step == kRead && run.follows_orphan);
   if (step == kRead && !is_non_blocking) {
+    run.read_time = std::min(run.read_time, now_);
     blocking_reads_.insert(next_serial_number_);
     update_counts(datagram, 0, 1);
     start_split_timer(iterator);
@@ -632,7 +634,7 @@ void FragmentTracker::handle_verdict(std::uint64_t request_id, Verdict verdict) 
       datagram.first_verdict = verdict;
     }
     datagram.is_first_undecided = false;
-  } else if (apply_step_verdict(datagram, (*run_iterator)->second, verdict)) {
+  } else if (apply_step_verdict(iterator, (*run_iterator)->second, verdict)) {
     advance_run(iterator, *run_iterator);
   } else {
     retry_timers_.push_back({iterator, *run_iterator, now_ + kDeletionRetryInterval});
@@ -640,8 +642,25 @@ void FragmentTracker::handle_verdict(std::uint64_t request_id, Verdict verdict) 
   update_datagram(iterator);
 }
 
-bool FragmentTracker::apply_step_verdict(Datagram& datagram, Run& run, Verdict verdict) const {
+/// Returns true if the next datagram with the same key has yet to write the record that `run`
+/// reads, and would have done so within the fragment timeout but for a stall.
+bool FragmentTracker::awaits_newer_datagram(DatagramIterator iterator, const Run& run) const {
+  const auto next = std::next(iterator);
+  if (next == datagrams_.end() || next->first.key != iterator->first.key ||
+      run.read_time == TimePoint::max()) {
+    return false;
+  }
+  Datagram& newer = next->second;
+  const Run* const preceding_run = find_preceding_run(newer, run.extent.begin);
+  return newer.first_fragment_time < run.read_time + get_reuse_delay() &&
+         (newer.held_prefix_end == run.extent.begin ||
+          (preceding_run != nullptr && preceding_run->extent.begin == 0));
+}
+
+bool FragmentTracker::apply_step_verdict(DatagramIterator iterator, Run& run,
+                                         Verdict verdict) const {
   using enum Run::Step;
+  Datagram& datagram = iterator->second;
   const bool is_accepted = get_action(verdict) == Action::kAccept;
   if (run.step == kProbe) {
     run.has_verdict = is_accepted;
@@ -656,7 +675,8 @@ bool FragmentTracker::apply_step_verdict(Datagram& datagram, Run& run, Verdict v
     // The run is no orphan if the fragments before it are here, but still wait for the cluster.
     run.has_verdict =
         verdict != kOrphanVerdict || (datagram.held_prefix_end == 0 &&
-                                      find_preceding_run(datagram, run.extent.begin) == nullptr);
+                                      find_preceding_run(datagram, run.extent.begin) == nullptr &&
+                                      !awaits_newer_datagram(iterator, run));
   } else if (run.step == kDelete && !is_decided(verdict) && is_decided(run.verdict) &&
              run.verdict != kOrphanVerdict) {
     // The next datagram would find the verdict until the record expires.

@@ -155,6 +155,8 @@ class FragmentTracker {
     /// The preceding run may have been a duplicate, so this one reads its own record, without a
     /// second wait.
     bool follows_orphan = false;
+    /// Of its first kRead.
+    TimePoint read_time = TimePoint::max();
     /// Set by the first deletion that fails.
     TimePoint deletion_deadline = TimePoint::max();
   };
@@ -197,6 +199,8 @@ class FragmentTracker {
     std::optional<RecordWrite> superseded_write;
     /// The first fragment, until it is submitted. It counts as undecided.
     std::unique_ptr<DeferredFragment> deferred_fragment;
+    /// The time of the last poll before its first fragment.
+    TimePoint first_fragment_time;
     /// After this time, no duplicate of a later fragment gets `first_verdict`.
     TimePoint verdict_expiry_time;
     /// The end of the held fragments that arrived in order from a held first fragment, or 0.
@@ -287,7 +291,8 @@ class FragmentTracker {
   void advance_run(DatagramIterator iterator, Runs::iterator run_iterator);
   void finish_run(DatagramIterator iterator, Runs::iterator run_iterator);
   /// Returns false if the run's deletion must be repeated.
-  bool apply_step_verdict(Datagram& datagram, Run& run, Verdict verdict) const;
+  bool apply_step_verdict(DatagramIterator iterator, Run& run, Verdict verdict) const;
+  bool awaits_newer_datagram(DatagramIterator iterator, const Run& run) const;
   static AnyPacketSteps make_record_request(const DatagramKey& key, std::uint32_t offset,
                                             PacketKind kind, std::uint32_t sequence);
 

@@ -641,6 +641,29 @@ TYPED_TEST(FragmentTrackerTest, reordered_fragment_does_not_join_an_incomplete_o
   EXPECT_KNOWN_ISSUE(EXPECT_EQ(verdicts[1], kDenied));
 }
 
+TYPED_TEST(FragmentTrackerTest, reordered_fragment_of_a_reused_identifier_survives_a_stall) {
+  this->submit_fragment(kFirst);
+  this->submit_fragment(kRemainder, kAccepted, 1);
+  this->advance_time(1s);
+  this->submit_fragment(kRemainder);
+  this->submit_fragment(kFirst);
+  this->advance_time(200ms);
+  this->now_ += 400ms;
+  this->cluster_.now_ms += 400;
+  this->expect_datagram_verdicts();
+}
+
+TYPED_TEST(FragmentTrackerTest, old_orphan_does_not_wait_for_the_next_datagram) {
+  this->submit_fragment(kFirst);
+  this->submit_fragment(kRemainder, kAccepted, 1);
+  this->advance_time(1s);
+  this->submit_fragment(kRemainder, kDenied);
+  this->advance_time(400ms);
+  this->submit_fragment(kFirst);
+  EXPECT_THAT(this->take_verdicts(),
+              ElementsAre(kAccepted, kAccepted, kOrphanFragmentVerdict, kAccepted));
+}
+
 TYPED_TEST(FragmentTrackerTest, refused_datagram_inherits_no_verdict_from_an_incomplete_one) {
   this->submit_fragment(kFirst);
   this->submit_fragment(kMiddle);
