@@ -17,3 +17,6 @@ in `slow_service_card_loses_its_load`, saved packets waited 200 ms against a lim
 
 **A design that was not built.** The owner could change a steady record only after the replica has acknowledged a write that makes it unsteady, so that the successor writes before its first verdict.
 Each close would then hold its partition for a round trip, and rule 9 would have to judge the record before the packet restores its steady flag.
+
+**An undo log, designed but not built.** The old owner need not tell whether only the acknowledgement was lost. A successor that has a close finds an unsteady record, and gives no verdict before the new replica has it, so undoing that close in the retired copy contradicts nothing.
+Its results must become indeterminate. A deletion needs more: the successor has erased the record and answers a miss without a write, so it must remember each deletion until the owner confirms its acknowledgement. There was no time to build and test that.
