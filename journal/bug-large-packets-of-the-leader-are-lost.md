@@ -8,7 +8,7 @@
 
 **Fix.** A link whose first unacknowledged segment is lost four times, while later frames arrive but no segment of its size, sends packets of at most 1,200 bytes for 2 s. It retransmits the larger segments that it has already numbered in parts of 1,024 bytes, which the receiver joins. It also stops combining datagrams with GSO, because a filter on a virtual device sees those as one large packet. No host needs a failover for this fault now.
 
-**Cost.** The wire protocol has a new flag. While the fault lasts, the link tries full datagrams every 2 s, which delays it by about five round trips each time. A link that loses most of its frames can use the small ones needlessly. A path that drops even smaller packets still counts as cut, and etcd's TCP connections depend on the kernel's `tcp_mtu_probing`.
+**Cost.** The wire protocol has a new flag. While the fault lasts, the link tries full datagrams every 2 s, which delays its packets by 20 to 40 round trips each time: at most 22 ms on a LAN, and 197 to 299 ms at a round trip of 10 ms. A link that loses most of its frames can use the small ones needlessly. A path that drops even smaller packets still counts as cut, and etcd's TCP connections depend on the kernel's `tcp_mtu_probing`.
 
 **Tests.** `test_failover_ends_although_the_leaders_large_packets_are_lost`, `delivers_once_and_in_order_if_large_frames_are_lost_too` and `sends_small_frames_only_while_large_ones_are_lost`.
 

@@ -9,8 +9,7 @@ namespace flowring {
 using Ipv4Address = std::array<std::uint8_t, 4>;
 using Ipv6Address = std::array<std::uint8_t, 16>;
 
-/// What a packet means to connection tracking. Values 32 to 34 address fragment records, and the
-/// client library derives those from 35 for its own requests.
+/// What a packet means to connection tracking. Values from 32 address fragment records.
 enum class PacketKind : std::uint8_t {
   kData = 0,  ///< A TCP segment with ACK and no SYN, FIN or RST; or any non-TCP, non-ICMP packet.
   kTcpSyn,
