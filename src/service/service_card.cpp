@@ -260,8 +260,8 @@ class ServiceCard::Implementation final : public MemberAgent::Listener {
     }
     peers_.handle_stream_header(peer, *header, items, now);
     // A suspected card gets no further writes, so refusals would not shorten its queue.
-    if (peer.backlog.has_standing_queue() && state_.is_reachable(peer.node_id) && peers_.find_queueing_delay(peer.node_id))
-        [[unlikely]] {
+    if (peer.backlog.has_standing_queue() && state_.is_reachable(peer.node_id) &&
+        peers_.find_queueing_delay(peer.node_id)) [[unlikely]] {
       backlog_.record_congested_network(peer.backlog.is_queue_caused_by_openings(peer.stream));
     }
     output_commit_.release_verdicts(peer.index);
