@@ -152,9 +152,10 @@ TEST_F(EmbeddedCardTest, unread_verdict_precedes_a_repair_after_a_polling_gap) {
   const std::uint32_t operation = submit_packet(kFin);
   client_.pause_process();
   b_.crash_process(true);
-  environment_.run_for(100ms);
-  network_.remove_cut(cut);
   environment_.run_for(settings_.max_hold);
+  ASSERT_FALSE(state_.is_reachable(b_.node_id));
+  network_.remove_cut(cut);  // The verdict follows the repair in the client's input.
+  environment_.run_for(1ms);
   client_.resume_process();
   EXPECT_EQ(wait_for_verdict(operation), kAcceptEstablished);
   EXPECT_FALSE(flow_.operations[operation].is_resent);
