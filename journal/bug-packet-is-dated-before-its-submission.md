@@ -22,7 +22,7 @@ An interface card, embedded or not, dates its batches to a service card in the s
 **Fix.** `PeerClock` also keeps an upper bound: a message has been unread at most since the previous poll. A submission is dated by the upper bound. Deadlines and the search for an earlier attempt's result still use the lower one.
 A gap of up to 4 ms is not counted, because a process that sleeps between its ticks is woken by the message. The first case now gives `drop policy`.
 
-**Tests.** `unread_message_dates_no_packet_before_its_submission` was an expected failure. `rarely_polling_client_dates_its_packets_within_5_ms`, and `PeerClockTest`. The conversion for service cards has no test of its own.
+**Tests.** `unread_message_dates_no_packet_before_its_submission` was an expected failure. `rarely_polling_client_dates_its_packets_within_5_ms`, `unread_reply_dates_no_request_before_its_submission` and `PeerClockTest`.
 
 **Cost.** 2 bytes for each batch. If a message was in fact recent after a long gap, up to that gap of the next batch's time in transit counts as idle time. The wait in the client never does.
 A poll that leaves old messages for the next one also leaves the upper bound too low until a recent one is read.

@@ -153,6 +153,37 @@ TEST_F(RouterTest, deadline_is_on_the_service_cards_clock) {
   EXPECT_NEAR(receive_batch(kCardA).header.deadline_ns, service_clock_ns + 900'000'000, 10);
 }
 
+class RequestDatingTest : public RouterTest {
+ protected:
+  /// Returns the time from the last reading of the service card's clock until the next packet, as
+  /// that card derives it from the batch.
+  Duration date_next_packet() {
+    submit_packet(0);
+    const RequestsHeader header = receive_batch(kCardA).header;
+    return Duration(header.deadline_ns - service_clock_ns) - kMaxHold + header.send_offset_ms * 1ms;
+  }
+};
+
+TEST_F(RequestDatingTest, unread_reply_dates_no_request_before_its_submission) {
+  submit_packet(0);
+  const Batch batch = receive_batch(kCardA);
+  now += 400ms;
+  router.set_polling_gap(400ms);
+  answer_all(batch, kAccept);
+  EXPECT_NEAR(to_seconds(date_next_packet()), 0.4, 0.005);
+}
+
+// See journal/bug-drift-dates-a-packet-early.md.
+TEST_F(RequestDatingTest, drift_on_an_idle_link_dates_no_request_before_its_submission) {
+  submit_packet(0);
+  answer_all(receive_batch(kCardA), kAccept);
+  now += 5s;
+  const Duration estimated_time = date_next_packet();
+  EXPECT_LE(estimated_time, 5s + 5ms);  // Otherwise equal clocks would expire a record early.
+  constexpr Duration kFasterClockTime = 5s + 45ms;
+  EXPECT_KNOWN_ISSUE(EXPECT_GE(estimated_time, kFasterClockTime - 5ms));
+}
+
 TEST_F(RouterTest, late_batches_are_sent_again_in_arrival_order) {
   submit_packet(0);
   const Batch first_batch = receive_batch(kCardA);
