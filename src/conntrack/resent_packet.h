@@ -99,13 +99,16 @@ void revise_decision(const Request<Address>& request, const EarlierAttempts& att
     verdict = kTimeout;
   }
   if (!verdict && allows_concurrent_packets(request.get_kind()) && attempts.next_write) {
-    const auto find_verdict = [&](const WriteResult& write) {
-      return find_earlier_verdict(request, write, value, rules, now_ms, path_ids.packet);
+    // A result lacks the tags of SCTP, which each other write may have changed in `value`.
+    const auto find_verdict = [&](const WriteResult& write, bool has_newer_write) {
+      return has_newer_write && is_sctp_state(write.previous_state)
+                 ? std::nullopt
+                 : find_earlier_verdict(request, write, value, rules, now_ms, path_ids.packet);
     };
-    verdict = find_verdict(*attempts.next_write);
+    verdict = find_verdict(*attempts.next_write, attempts.has_newer_write);
     // The attempt may have found a record that another client has deleted since.
     for (const WriteResult& write : attempts.concurrent_writes) {
-      verdict = verdict ? verdict : find_verdict(write);
+      verdict = verdict ? verdict : find_verdict(write, true);
     }
     verdict = verdict.value_or(kTimeout);
   }

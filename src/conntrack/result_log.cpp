@@ -70,6 +70,7 @@ EarlierAttempts ResultLog::find_attempts(const ResultChain& chain, std::uint32_t
   EarlierAttempts attempts;
   attempts.max_age_ms = wait_ms >= kMaxWaitMs ? UINT32_MAX : wait_ms + wait_ms / 64 + kRoundingMs;
   bool precedes_next_write = false;
+  bool has_other_write = false;
   const auto inspect_result = [&](const Entry& entry, std::uint32_t age_ms) {
     const LoggedResult& logged = entry.logged;
     if (logged.flow_tag != flow_tag) [[likely]] {
@@ -80,6 +81,7 @@ EarlierAttempts ResultLog::find_attempts(const ResultChain& chain, std::uint32_t
     precedes_next_write &= !result.is_indeterminate && !entry.is_copied &&
                            age_ms + kRoundingMs <= wait_ms &&
                            packet_number - result.packet_number >= kMaxLaterPacketDistance;
+    has_other_write |= distance >= kMaxLaterPacketDistance;
     if (result.is_indeterminate) {
       attempts.is_indeterminate |= distance == 0;
       attempts.may_lack_results |= distance < kMaxLaterPacketDistance;
@@ -87,6 +89,7 @@ EarlierAttempts ResultLog::find_attempts(const ResultChain& chain, std::uint32_t
       attempts.verdict = result.verdict;
     } else if (distance < kMaxLaterPacketDistance && age_ms <= wait_ms + kRoundingMs) {
       attempts.next_write = result;
+      attempts.has_newer_write = has_other_write;
       attempts.concurrent_writes.clear();
       precedes_next_write = true;
     } else if (precedes_next_write) {

@@ -66,6 +66,8 @@ struct EarlierAttempts {
   std::uint32_t max_age_ms = 0;
   /// The first write of the flow by a later packet of the same ingress.
   std::optional<WriteResult> next_write;
+  /// Another packet than a later one of that ingress has written the flow since `next_write`.
+  bool has_newer_write = false;
   /// The writes of other ingresses that directly precede it, newest first, as far as they are known
   /// to follow the submission.
   std::vector<WriteResult> concurrent_writes;

@@ -139,6 +139,14 @@ TEST_F(WriteResultTest, reset_whose_result_a_flood_discards_times_out_without_an
   expect_open_successor();
 }
 
+TEST_F(WriteResultTest, reset_keeps_its_verdict_through_a_flood_and_one_failure) {
+  open_connection();
+  lose_verdict(kReset);
+  overflow_result_log(a_);
+  const Verdict verdict = resend_packet();
+  EXPECT_KNOWN_ISSUE(EXPECT_EQ(verdict, kAcceptEstablished));
+}
+
 TEST_F(WriteResultTest, flood_that_discards_results_fails_no_segment_of_an_open_connection) {
   open_connection();
   lose_verdict(kData);

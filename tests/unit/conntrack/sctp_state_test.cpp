@@ -35,6 +35,24 @@ class SctpStateTest : public TrackerFixture<Ipv4Address> {
   }
 };
 
+TEST_F(SctpStateTest, resent_payload_is_not_verified_by_a_tag_of_a_later_write) {
+  const auto send_payload = [&](bool is_from_client, std::uint64_t number, bool is_resent) {
+    auto packet =
+        make_packet(is_from_client, kSctpPayload, is_from_client ? kClientTag : kServerTag);
+    packet.kind = static_cast<PacketKind>(static_cast<unsigned>(packet.kind) |
+                                          (is_resent ? FlowKey<Ipv4Address>::kResentFlag : 0));
+    return tracker_.apply_descriptor(packet, number).verdict;
+  };
+  constexpr std::uint64_t kFirstNumber = std::uint64_t{1} << 40U;  // Of another ingress.
+  constexpr Verdict kInvalidVerdict = make_verdict(Action::kDrop, Reason::kInvalid);
+  ASSERT_EQ(send_from_client(kSctpInit, kServerTag), "accept new");
+  ASSERT_EQ(send_payload(true, kFirstNumber, false), kInvalidVerdict);
+  ASSERT_EQ(get_action(send_payload(false, kFirstNumber + 1, false)), Action::kAccept);
+  EXPECT_EQ(send_payload(true, kFirstNumber, true), kInvalidVerdict);
+  ASSERT_EQ(send_from_server(kSctpInitAck, kClientTag), "accept established");
+  EXPECT_EQ(get_action(send_payload(true, kFirstNumber, true)), Action::kTimeout);
+}
+
 TEST_F(SctpStateTest, each_state_has_the_timeout_of_linux) {
   const std::vector<std::pair<Ipv4Descriptor, std::uint32_t>> steps = {
       {make_packet(true, kSctpInit, kServerTag), 10},

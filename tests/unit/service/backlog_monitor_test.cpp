@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "support/known_issue.h"
+
 namespace flowring {
 namespace {
 
@@ -76,6 +78,25 @@ TEST_F(BacklogMonitorTest, congested_network_refuses_no_connection_of_the_usual_
   for (int count = 0; count < 2000; ++count) {
     ASSERT_TRUE(monitor_.admit_creation());
   }
+}
+
+// The usual connections fill three quarters of the link, so it carries a third more.
+TEST_F(BacklogMonitorTest, lasting_congestion_limits_a_scan_to_the_capacity_of_the_link) {
+  int admitted_count = 0;
+  for (int time_ms = 0; time_ms < 30'000; ++time_ms) {
+    // Of the 8 requests of a millisecond, one opens a connection. The scan adds 2 SYNs and 2 RSTs.
+    const bool has_scan = time_ms >= 10'000;
+    monitor_.record_confirmation();
+    if (has_scan) {
+      monitor_.record_congested_network(true);
+    }
+    run_cycles(1ms, has_scan ? 12 : 8);
+    for (int index = 0; index < (has_scan ? 3 : 1); ++index) {
+      admitted_count += monitor_.admit_creation() && time_ms >= 27'000 ? 1 : 0;
+    }
+  }
+  ASSERT_TRUE(monitor_.is_creation_limited());
+  EXPECT_KNOWN_ISSUE(EXPECT_LE(admitted_count, 4000));
 }
 
 TEST_F(BacklogMonitorTest, queue_of_copies_limits_no_new_connection) {
