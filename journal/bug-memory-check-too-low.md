@@ -47,3 +47,6 @@ The cells are the largest card's anonymous memory in MB, with 15% IPv4 and then 
 (`memory_check_covers_small_cards_after_a_failover`, `memory_check_covers_the_measured_cards`).
 
 **Cost.** The default 4 + 2 cards need up to 0.5 GB more, 48 + 12 at `--capacity 350M` 114 GB instead of 109, and 1,000 cards 27 GB more. Small cards still exceed the manual's 48 and 84 bytes per record.
+
+**Regression.** An independent test of that fix found that `up` refused its own default capacity with 700 MiB or less. The default is now halved until the check passes
+(`memory_check_accepts_the_default_capacity_with_little_memory`, which failed without that). The default 4 + 2 cards need about 330 MB.

@@ -22,6 +22,7 @@ constexpr double kMaxTableOverheadBytes = 100e6;
 /// A card with fewer records than partitions leaves most of those tables unallocated.
 constexpr double kMaxTableOverheadBytesPerRecord = 1000;
 constexpr std::uint64_t kDefaultCapacityPerCard = 2'500'000;
+constexpr std::uint64_t kMinDefaultCapacityPerCard = 1000;
 
 constexpr std::uint32_t kLargeMachineCoreCount = 16;
 constexpr std::uint32_t kMaxFastCardsPerCore = 3;
@@ -60,6 +61,12 @@ double compute_service_card_bytes(std::uint32_t card_count, std::uint64_t record
          static_cast<double>(kMaxHeapReserveSize) / 4;
 }
 
+double compute_required_bytes(CardCounts counts, std::uint64_t record_limit) {
+  return counts.service * compute_service_card_bytes(counts.service, record_limit) +
+         counts.interface * static_cast<double>(kMaxHeapReserveSize) +
+         counts.get_total() * kBytesPerEmptyCard;
+}
+
 }  // namespace
 
 CardCounts choose_card_counts(const Machine& machine) {
@@ -72,7 +79,15 @@ std::uint64_t choose_capacity_per_card(const Machine& machine, CardCounts counts
   const double record_limit =
       static_cast<double>(machine.available_memory_bytes) / 4 / card_count / kBytesPerRecordCopy;
   const double capacity = record_limit * (card_count - 1) / (2 * kRecordLimitHeadroom);
-  return std::min(kDefaultCapacityPerCard, static_cast<std::uint64_t>(capacity / card_count));
+  std::uint64_t capacity_per_card =
+      std::min(kDefaultCapacityPerCard, static_cast<std::uint64_t>(capacity / card_count));
+  while (capacity_per_card / 2 >= kMinDefaultCapacityPerCard &&
+         compute_required_bytes(counts,
+                                compute_record_limit(capacity_per_card * card_count, card_count)) >
+             static_cast<double>(machine.available_memory_bytes)) {
+    capacity_per_card /= 2;
+  }
+  return capacity_per_card;
 }
 
 std::uint64_t compute_record_limit(std::uint64_t capacity, std::uint32_t service_card_count) {
@@ -87,10 +102,7 @@ std::uint64_t scale_record_limit(std::uint64_t record_limit, double weight) {
 
 void check_memory(const Machine& machine, CardCounts counts, std::uint64_t record_limit) {
   const double record_count = static_cast<double>(record_limit) * counts.service;
-  const double required_bytes =
-      counts.service * compute_service_card_bytes(counts.service, record_limit) +
-      counts.interface * static_cast<double>(kMaxHeapReserveSize) +
-      counts.get_total() * kBytesPerEmptyCard;
+  const double required_bytes = compute_required_bytes(counts, record_limit);
   const auto available_bytes = static_cast<double>(machine.available_memory_bytes);
   if (required_bytes > available_bytes) {
     throw std::runtime_error(fmt::format(

@@ -66,6 +66,18 @@ TEST(SizingTest, memory_check_covers_the_measured_cards) {
   }
 }
 
+TEST(SizingTest, memory_check_accepts_the_default_capacity_with_little_memory) {
+  for (std::uint64_t byte_count = 350'000'000; byte_count < 2'000'000'000;
+       byte_count += 10'000'000) {
+    const Machine machine = make_machine(4, byte_count);
+    const CardCounts counts = choose_card_counts(machine);
+    const std::uint64_t capacity = counts.service * choose_capacity_per_card(machine, counts);
+    EXPECT_GE(capacity, 4000);
+    ASSERT_NO_THROW(check_memory(machine, counts, compute_record_limit(capacity, counts.service)))
+        << byte_count;
+  }
+}
+
 TEST(SizingTest, memory_check_accepts_the_defaults_and_the_examples_on_small_machines) {
   for (const std::uint32_t core_count : {2, 8, 64}) {
     const Machine machine = make_machine(core_count, core_count * std::uint64_t{500'000'000});
