@@ -20,3 +20,6 @@ It does neither that nor a renumbering if its controller belongs to another runn
 **Failed attempt.** At first only the controller's own answer counted. If the supervisor had just given it a provisional host's new id, it knew no cluster, and stayed. A local card among the leader's members now suffices.
 
 **Rejected.** Restarting the waiting cards with the new configuration: the start can come in between, and they would then hold records.
+
+**Regression.** An independent test of that rule let one crashed card join a mistaken second cluster. Its supervisor then removed the controller and etcd member of the live one.
+A controller that answers for another started cluster now always stays. `test_card_that_joins_a_second_cluster_stops_no_live_controller` failed without that.

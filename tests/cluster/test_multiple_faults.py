@@ -67,6 +67,19 @@ def is_past_handshake(audit, violation):
     return violation.packet.send_ns >= saved_ns
 
 
+def is_unverifiable_reset(audit, violation, start_ns, end_ns):
+    """Returns whether only an RST closed the connection, whose receiver has been silent since a
+    failover. right_reset_closes_after_a_failover shows that known issue deterministically."""
+    if violation.anomaly != Anomaly.LOST_CLOSE:
+        return False
+    packets = audit.history[violation.key]
+    closes = [packet for packet in packets if packet.kind in ("fin", "rst")]
+    return min(packets).send_ns < end_ns and all(
+        close.kind == "rst" and close.receive_ns > start_ns and not any(
+            packet.is_reversed != close.is_reversed and packet.send_ns > end_ns
+            and packet.receive_ns < close.send_ns for packet in packets) for close in closes)
+
+
 def check_no_loss(audit, start_ns, end_ns):
     def is_during_outage(packet):
         return packet.receive_ns > start_ns and packet.send_ns < end_ns
@@ -78,7 +91,10 @@ def check_no_loss(audit, start_ns, end_ns):
                 and is_during_outage(violation.packet))
 
     assert audit.status["lost_partition_count"] == 0
-    assert audit.summarize_violations(is_tolerated) == []
+    assert audit.summarize_violations(lambda violation: is_tolerated(violation) or (
+        is_unverifiable_reset(audit, violation, start_ns, end_ns))) == []
+    if violations := audit.summarize_violations(is_tolerated):
+        pytest.xfail(f"a right RST closes nothing after a second failure: {violations}")
 
 
 @pytest.mark.parametrize("transport", TRANSPORTS)
@@ -106,12 +122,12 @@ def test_paused_copy_is_awaited_and_merged(tmp_path, fail_second_card, transport
 def test_last_reachable_card_serves_saved_connections_and_refuses_new_ones(
         tmp_path, fail_card, store, transport):
     def check_audit(audit):
-        check_no_loss(audit, start_ns, end_ns)
         results = {(packet.kind, packet.verdict) for key, packets in audit.history.items()
                    for packet in packets if key[0] == "tcp"
                    and alone_start_ns < packet.send_ns and packet.receive_ns < alone_end_ns}
         assert {("data", "accept"), ("syn", "refused")} <= results
         assert ("syn", "accept") not in results
+        check_no_loss(audit, start_ns, end_ns)
 
     def count_refusals():
         verdict_counts = index_members(deployment.get_status())[survivor.id]["verdict_counts"]

@@ -2,6 +2,9 @@
 
 import contextlib
 import os
+import signal
+import time
+import os
 import shutil
 import signal
 
@@ -63,6 +66,25 @@ def test_peers_that_missed_a_start_with_sqlite_stop_their_controllers(deployment
     wait_until(lambda: first_host.get_status()["health"]["state"] == "healthy")
     status = peers[0].wait_until_balanced()
     assert (len(status["controllers"]), len(status["service_cards"])) == (1, 6)
+
+
+@pytest.mark.parametrize("deployment", ["etcd"], indirect=True)
+def test_card_that_joins_a_second_cluster_stops_no_live_controller(deployment):
+    first_host, peer, _ = deployment.hosts
+    start_units(deployment.hosts)
+    first_host.cut_power()
+    wait_until(lambda: any(controller["leader"] and controller["host"] != first_host.name
+                           for controller in peer.get_status()["controllers"]))
+    first_host.replace_disk()
+    first_host.start_arguments = ["up", "--capacity=200k"]
+    first_host.service_card_count = 3
+    finish_commands([first_host.start_unit()])
+    pids = peer.get_pids()
+    os.kill(pids[min(name for name in pids if name.startswith("service-card"))], signal.SIGKILL)
+    wait_until(lambda: peer.name in {member["host"] for member in first_host.get_members()})
+    time.sleep(3)  # The supervisor compares its host with the leader's members every second.
+    assert {item for item in pids.items() if item[0].startswith(("controller", "etcd"))} <= set(
+        peer.get_pids().items())
 
 
 def test_hosts_are_removed_by_force_one_after_another_before_a_start(deployment):

@@ -193,14 +193,16 @@ bool has_member_daemon(const ClusterDirectory& directory, const json& members) {
 }
 
 /// Returns whether this host's controller belongs to no running cluster but that of `generation`.
+/// One that has just restarted knows no cluster yet, and `is_host_member` decides for it.
 bool is_controller_dispensable(const HostState& state, const ClusterKey& key,
-                               std::uint64_t generation) {
+                               std::uint64_t generation, bool is_host_member) {
   const auto controller =
       std::ranges::find(state.controllers, state.address.ip_address, &NodeAddress::ip_address);
-  if (controller == state.controllers.end()) return false;
+  if (controller == state.controllers.end()) return is_host_member;
   const json reply = AdminClient({*controller}, key)
                          .call_any_controller("/v1/leader", {}, std::chrono::seconds(1));
-  return reply.at("start_phase") == "waiting" || reply.at("start_generation") == generation;
+  return reply.at("start_phase") == "waiting" || reply.at("start_generation") == generation ||
+         (is_host_member && reply.at("start_phase") != "started");
 }
 
 /// It would take over with its own store while the leader is cut off, and fork the log.
@@ -282,8 +284,8 @@ std::uint64_t renumber_controller_of_earlier_start(const ClusterDirectory& direc
       const bool is_peer = std::ranges::count(source.controllers, state.address.ip_address,
                                               &NodeAddress::ip_address) != 0;
       // That leader may be a second cluster's, while this controller still serves the first.
-      if (!is_peer && !has_member_daemon(directory, members) &&
-          !is_controller_dispensable(state, key, reply.at("start_generation"))) {
+      if (!is_peer && !is_controller_dispensable(state, key, reply.at("start_generation"),
+                                                 has_member_daemon(directory, members))) {
         break;
       }
       FileDescriptor lock = directory.acquire_lock();
