@@ -13,3 +13,5 @@
 **`card restart` during a removal** started the card again, as the same test showed, and the removal then killed it. The restart is now refused (`test_card_that_another_host_removes_is_not_restarted`).
 
 **Cost.** Up to three more queries per card. A command for the very card whose process is being replaced can still be overridden.
+
+**Regression.** An independent test of that refusal edited a card's `host`. `card restart` drained the card, refused, and left it drained. It now also checks before the drain (`test_refused_restart_drains_no_card`, which failed without that).

@@ -2,11 +2,9 @@
 
 import contextlib
 import os
-import signal
-import time
-import os
 import shutil
 import signal
+import time
 
 import pytest
 

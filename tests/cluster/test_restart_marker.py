@@ -1,5 +1,6 @@
 """An operator's drain is not mistaken for that of an earlier, interrupted restart."""
 
+import re
 import signal
 
 import pytest
@@ -64,3 +65,10 @@ def test_card_that_another_host_removes_is_not_restarted(cluster, create_cluster
     assert "is not started again" in cluster.run_failing("card", "restart", 6)
     assert removal.wait() == 0
     assert all(member["id"] != 6 for member in cluster.get_members())
+
+
+def test_refused_restart_drains_no_card(cluster):
+    path = cluster.directory / "processes/interface-card-6.toml"
+    path.write_text(re.sub(r"(?m)^host = .*$", "host = 'other'", path.read_text(), count=1))
+    assert "is not started again" in cluster.run_failing("card", "restart", 6)
+    assert cluster.get_member(6)["state"] == "active"

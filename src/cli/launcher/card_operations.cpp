@@ -338,13 +338,17 @@ json replace_card(const ClusterDirectory& directory, CardId id, bool keeps_drain
                            !is_restart_unfinished(directory, daemon, members);
   bool is_drained_by_operator = false;
   std::uint64_t drained_record_count = 0;
+  const auto check_membership = [&] {
+    if (is_known_as_removed(directory, client, daemon)) {
+      throw std::runtime_error(fmt::format(
+          "card {} is removed, leaving or of another host, so it is not started again", id));
+    }
+  };
   FileDescriptor lock = prepare_card_stop(directory, {id}, [&] {
+    check_membership();
     drained_record_count += drain_for_restart(directory, client, daemon);
     // The operator may have removed or drained it meanwhile.
-    if (is_known_as_removed(directory, client, daemon)) {
-      throw std::runtime_error(
-          fmt::format("card {} is removed or leaving, so it is not started again", id));
-    }
+    check_membership();
     is_drained_by_operator =
         keeps_drain &&
         find_member(client.get("/v1/members"), id).value("drained_by_operator", false);
