@@ -94,3 +94,9 @@ A model that wrote none of the changes read those to the simulator, its checker,
 | `connection_model.cpp`, the other excuses for re-sent packets, `test_multiple_faults.py`, `unit_hosts.py` | Stricter |
 
 The checker has an older gap: it accepts a record's expiry at any time until the verdict, so it cannot find a record that expires while its packet waits.
+
+**Also weaker, by independent checks of the last changes.**
+
+- `is_overtaken_by_expiry` excuses a refusal more widely than rule 6 needs: it takes the shortest timeout of any state and half of `suspicion_timeout`, accepts any concurrent packet that is not `established`, and includes SYNs. The checker used to accept `drop unknown` for those packets.
+- `tables_of_the_default_capacity_fit_in_a_quarter_of_the_memory` has up to 81 MB of slack instead of 21, because it includes the memory check's new terms.
+- The second case of `NarrowPathTest` only partly restores "no refusal", and does not reach the rejoin.

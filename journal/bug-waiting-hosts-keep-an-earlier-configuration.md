@@ -15,7 +15,7 @@ It does neither that nor a renumbering if its controller belongs to another runn
 
 **Cost.** Such an `up` listens for 3 s, and the waiting hosts must repeat `join`.
 
-**Open.** A waiting host that is cut off during the check keeps its record limit. With `--no-restart`, a cut-off peer keeps its controller until `restart --crashed`.
+**Open.** A waiting host that is cut off during the check keeps its record limit. With `--no-restart`, a cut-off peer [keeps its controller](bug-restart-crashed-fails-on-a-stray-peer.md).
 
 **Failed attempt.** At first only the controller's own answer counted. If the supervisor had just given it a provisional host's new id, it knew no cluster, and stayed. A local card among the leader's members now suffices.
 

@@ -66,8 +66,8 @@ def test_peers_that_missed_a_start_with_sqlite_stop_their_controllers(deployment
     assert (len(status["controllers"]), len(status["service_cards"])) == (1, 6)
 
 
-@pytest.mark.parametrize("deployment", ["etcd"], indirect=True)
-def test_card_that_joins_a_second_cluster_stops_no_live_controller(deployment):
+def run_up_without_peers_on_an_empty_disk(deployment):
+    """Returns the command, which runs on the first host while its controller peers serve."""
     first_host, peer, _ = deployment.hosts
     start_units(deployment.hosts)
     first_host.cut_power()
@@ -76,7 +76,22 @@ def test_card_that_joins_a_second_cluster_stops_no_live_controller(deployment):
     first_host.replace_disk()
     first_host.start_arguments = ["up", "--capacity=200k"]
     first_host.service_card_count = 3
-    finish_commands([first_host.start_unit()])
+    return first_host.start_unit()
+
+
+@mark_known_issue("the host has no record of its peers, and does not hear them")
+@pytest.mark.parametrize("deployment", ["etcd"], indirect=True)
+def test_up_without_its_controller_peers_starts_no_second_cluster(deployment):
+    command = run_up_without_peers_on_an_empty_disk(deployment)
+    command.communicate()
+    check_promise(command.returncode != 0 or len(deployment.hosts[0].get_members()) > 5,
+                  "the first host serves a table of its own")
+
+
+@pytest.mark.parametrize("deployment", ["etcd"], indirect=True)
+def test_card_that_joins_a_second_cluster_stops_no_live_controller(deployment):
+    first_host, peer, _ = deployment.hosts
+    finish_commands([run_up_without_peers_on_an_empty_disk(deployment)])
     pids = peer.get_pids()
     os.kill(pids[min(name for name in pids if name.startswith("service-card"))], signal.SIGKILL)
     wait_until(lambda: peer.name in {member["host"] for member in first_host.get_members()})
