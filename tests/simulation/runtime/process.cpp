@@ -78,6 +78,13 @@ void Process::resume_process() {
   }
 }
 
+void Process::run_single_cycle() {
+  FLOWRING_CHECK(pause_count_ == 1);
+  pause_count_ = 0;
+  run_cycle();
+  pause_count_ = 1;
+}
+
 void Process::stall_process(Duration duration) {
   ++stall_count_;
   pause_process();
@@ -219,7 +226,7 @@ void Process::end_cycle() {
   }
 }
 
-/// Like the transport, gives each peer event a cycle of its own, and limits only data messages.
+/// Like the transport, gives each peer event a cycle of its own, and limits the bytes of a cycle.
 void Process::read_input(TimePoint now) {
   if (const std::optional<PeerEvent> event = take_event()) {
     get_state_machine().handle_peer_event(*event, now);
@@ -228,6 +235,7 @@ void Process::read_input(TimePoint now) {
   std::list<Delivery> deliveries;
   messages_.clear();
   std::size_t data_byte_count = 0;
+  boost::container::flat_map<NodeId, std::size_t> control_byte_counts;
   for (auto next = input_.begin(); next != input_.end() && !next->event && !replaces_link(*next);) {
     const auto delivery = next++;
     Stream& stream = *delivery->stream;
@@ -236,6 +244,12 @@ void Process::read_input(TimePoint now) {
         continue;
       }
       data_byte_count += delivery->bytes.size();
+    } else if (control_byte_budget != SIZE_MAX) {
+      std::size_t& byte_count = control_byte_counts[stream.sender->node_id];
+      if (byte_count >= control_byte_budget) {
+        continue;
+      }
+      byte_count += delivery->bytes.size();
     }
     deliveries.splice(deliveries.end(), input_, delivery);
     if (stream.link->is_closed) {

@@ -22,6 +22,8 @@ class Process : public MessageSink {
   /// after it has read the clock and before it has transmitted all of that output.
   void pause_process(bool is_inside_cycle = false);
   void resume_process();
+  /// Runs one cycle of a paused process, like a poll of an application.
+  void run_single_cycle();
   /// Pauses the process for `duration`, in which its host shows it as runnable.
   void stall_process(Duration duration);
   /// Returns whether the process is in a cycle or waits for a CPU.
@@ -63,6 +65,8 @@ class Process : public MessageSink {
   CpuCosts cpu_costs;
   /// Multiplies the duration of each cycle.
   int slowdown_factor = 1;
+  /// A cycle reads no further control message of a peer once it has this many bytes of them.
+  std::size_t control_byte_budget = SIZE_MAX;
   /// The bytes that it has sent to other hosts.
   std::uint64_t remote_byte_count = 0;
 
