@@ -170,7 +170,7 @@ MUTATIONS = {
         "service/replication/lease_fences.cpp", "partition->get_role() == PartitionRole::kOwner",
         "true"),
     "late_held_request": Edit(
-        "service/datapath/request_executor.cpp",
+        "service/datapath/request_executor_hold.cpp",
         "target, make_verdict(Action::kTimeout, Reason::kUnavailable)", "target, kRedirectReply"),
     "ring_balance": Edit(
         "ring/load_model.cpp", "kPreferredFraction = 0.018", "kPreferredFraction = 0.3"),

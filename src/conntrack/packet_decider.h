@@ -1,0 +1,491 @@
+#pragma once
+
+#include <utility>
+
+#include "conntrack/connection_phase.h"
+#include "conntrack/loaded_record.h"
+#include "conntrack/protocol_state.h"
+#include "conntrack/record_policy.h"
+#include "packet/ip_protocol.h"
+
+namespace flowring {
+
+inline constexpr Verdict kFoundVerdict = make_verdict(Action::kAccept, Reason::kEstablished);
+inline constexpr Verdict kNotFoundVerdict = make_verdict(Action::kDrop, Reason::kUnknown);
+
+template <typename Address>
+bool has_dns_port(const FlowKey<Address>& key) {
+  return key.low_port == kDnsPort || key.high_port == kDnsPort;
+}
+
+/// Returns true if a flow of `protocol` can contain a packet of `kind`.
+template <typename Address>
+bool is_flow_packet(PacketKind kind, std::uint8_t protocol) {
+  switch (protocol) {
+    case ip_protocol::kTcp:
+      return kind <= PacketKind::kTcpRstAck || kind == PacketKind::kTcpRstAtSegmentEnd;
+    case ip_protocol::kIcmpOf<Address>:
+      return kind == PacketKind::kIcmpRequest || kind == PacketKind::kIcmpReply;
+    case ip_protocol::kSctp:
+      return kind == PacketKind::kData || kind == PacketKind::kSctpShutdown ||
+             kind == PacketKind::kSctpAbort || kind == PacketKind::kSctpHeartbeatRequest ||
+             kind == PacketKind::kSctpHeartbeatAck ||
+             (kind >= PacketKind::kSctpInit && kind < PacketKind::kSctpTagLookup);
+    default:
+      return kind == PacketKind::kData;
+  }
+}
+
+/// Returns the state of the record that a packet creates, or kEmpty if it cannot create one.
+inline RecordState get_initial_state(PacketKind kind, std::uint8_t protocol,
+                                     bool is_pickup_enabled) {
+  switch (protocol) {
+    case ip_protocol::kTcp:
+      if (kind == PacketKind::kData && is_pickup_enabled) {
+        return RecordState::kUnreplied;
+      }
+      return kind == PacketKind::kTcpSyn ? RecordState::kSynSent : RecordState::kEmpty;
+    case ip_protocol::kSctp: {
+      const std::optional<SctpState> state = get_initial_sctp_state(kind);
+      return state ? make_record_state(*state) : RecordState::kEmpty;
+    }
+    default:
+      return kind == PacketKind::kIcmpReply ? RecordState::kEmpty : RecordState::kUnreplied;
+  }
+}
+
+/// The arguments and the result of one decide_packet() call.
+template <typename Address>
+class PacketDecider {
+ public:
+  PacketDecider(const Request<Address>& request, const TrackerRules& rules, std::uint32_t now_ms,
+                DevicePathId path_id, Decision& decision, std::uint32_t wait_ms = 0)
+      : key_(request.key),
+        event_{request.get_kind(), request.is_reversed(), request.is_resent(), request.sequence},
+        rules_(rules),
+        now_ms_(now_ms),
+        submission_ms_(now_ms - wait_ms),
+        path_id_(path_id),
+        decision_(decision) {}
+
+  void decide_packet(const RecordValue* existing) {
+    if (is_flow_packet<Address>(event_.kind, key_.protocol)) [[likely]] {
+      if (!load_record(existing) || !continue_connection()) {
+        open_connection(existing);
+      }
+      return;
+    }
+    switch (event_.kind) {
+      case PacketKind::kRelatedLookup:
+        // An ICMP error travels against the packet that it quotes.
+        decision_.verdict = load_record(existing) && !is_aborted(decision_.value) &&
+                                    holds_on_packet_devices(!event_.is_reversed)
+                                ? kFoundVerdict
+                                : kNotFoundVerdict;
+        break;
+      case PacketKind::kSctpTagLookup:
+        if (load_record(existing)) {
+          decision_.verdict = has_valid_sctp_tag(decision_.value, event_)
+                                  ? kFoundVerdict
+                                  : make_verdict(Action::kDrop, Reason::kInvalid);
+        }
+        break;
+      case PacketKind::kLoadRecord:
+        store_loaded_record(existing);
+        break;
+      case PacketKind::kDeleteRecord:
+        if (load_record(existing)) {
+          decision_.verdict = kFoundVerdict;
+        }
+        decision_.change = existing != nullptr ? RecordChange::kDelete : RecordChange::kNone;
+        break;
+      case PacketKind::kLaterFragment:
+        find_fragment_verdict(existing);
+        break;
+      case PacketKind::kFragmentVerdict:
+      case PacketKind::kDeleteFragmentRecord:
+        change_fragment_verdict(existing);
+        break;
+      case PacketKind::kRelated:
+        apply_policy(TrackingState::kRelated, Reason::kRelated);
+        break;
+      case PacketKind::kUntracked:
+        apply_policy(TrackingState::kUntracked, Reason::kPolicy);
+        break;
+      default:
+        apply_policy(TrackingState::kInvalid,
+                     event_.kind == PacketKind::kUnrelated ? Reason::kUnknown : Reason::kInvalid);
+    }
+  }
+
+  /// Applies the policy to a connection's first packet. Returns true if it has created a record.
+  bool admit_connection(const RecordValue* existing, RecordState state) {
+    const bool is_accepted = apply_policy(TrackingState::kNew, Reason::kNew);
+    if (is_accepted) {
+      create_record(existing, state, event_.is_reversed ? RecordValue::kOriginReversedFlag : 0);
+    }
+    return is_accepted;
+  }
+
+  /// Decides a packet that has no record and cannot create one.
+  void reject_unknown_packet() { apply_policy(TrackingState::kInvalid, Reason::kUnknown); }
+
+ private:
+  /// Copies a usable record into the decision, or schedules the deletion of an unusable one.
+  bool load_record(const RecordValue* existing) {
+    if (existing == nullptr) {
+      return false;
+    }
+    decision_.value = *existing;
+    decision_.has_expired = is_expired(key_, *existing, *rules_.timeouts,
+                                       is_connection(existing->state) ? submission_ms_ : now_ms_);
+    const bool is_usable =
+        !decision_.has_expired &&
+        revalidate_value(key_, decision_.value, decision_.device_path_id, rules_);
+    decision_.change = is_usable ? RecordChange::kLocal : RecordChange::kDelete;
+    return is_usable;
+  }
+
+  void create_record(const RecordValue* existing, RecordState state, std::uint8_t shared_flags) {
+    const std::uint8_t dirty_flag =
+        existing != nullptr ? existing->local_flags & RecordValue::kDirtyFlag : 0;
+    decision_.value =
+        RecordValue{{0, 0}, now_ms_, state, 0, shared_flags, dirty_flag, rules_.policy_generation};
+    decision_.change = existing != nullptr ? RecordChange::kWrite : RecordChange::kCreate;
+    decision_.device_path_id = path_id_;
+    decision_.is_new_record = true;
+    record_change_time();
+  }
+
+  /// Rule 18: the result of the packet's write may be gone when the packet is re-sent.
+  void record_change_time() {
+    RecordValue& value = decision_.value;
+    if ((value.state == RecordState::kUnreplied || value.state == RecordState::kReplied) &&
+        key_.protocol != ip_protocol::kTcp) {
+      value.set_change_time(now_ms_);
+    }
+  }
+
+  PolicyMatch find_rule(TrackingState state) const {
+    if (state == TrackingState::kEstablished && !rules_.policy->filters_established()) {
+      return {true, *rules_.policy->get_established_rule_index()};
+    }
+    if (state == TrackingState::kInvalid && rules_.policy->get_invalid_match()) {
+      return *rules_.policy->get_invalid_match();
+    }
+    return rules_.policy->evaluate(
+        make_query(key_, event_.is_reversed, rules_.get_device_path(path_id_), state, event_.kind));
+  }
+
+  /// Sets the verdict of the packet as one whose `ct state` is `state`. Returns true on accept.
+  bool apply_policy(TrackingState state, Reason reason) {
+    const PolicyMatch match = find_rule(state);
+    decision_.rule_index = match.rule_index;
+    decision_.verdict =
+        match.is_accepted
+            ? make_verdict(Action::kAccept, reason)
+            : make_verdict(Action::kDrop,
+                           state == TrackingState::kInvalid ? reason : Reason::kPolicy);
+    return match.is_accepted;
+  }
+
+  void open_connection(const RecordValue* existing) {
+    const RecordState state =
+        get_initial_state(event_.kind, key_.protocol, rules_.is_pickup_enabled);
+    if (state == RecordState::kEmpty) {
+      reject_unknown_packet();
+    } else if (admit_connection(existing, state)) {
+      if (is_sctp_state(state)) {
+        apply_first_sctp_packet(decision_.value, event_);
+      } else if (state == RecordState::kUnreplied && key_.protocol == ip_protocol::kTcp) {
+        apply_tcp_packet(decision_.value, event_);
+      }
+    }
+  }
+
+  /// Returns true if the packet may open another connection, which would continue in this record.
+  bool starts_successor() const {
+    RecordValue value = decision_.value;
+    if (event_.kind == PacketKind::kSctpInit) {
+      return get_phase(value) >= ConnectionPhase::kClosing;
+    }
+    return event_.kind == PacketKind::kTcpSyn && get_phase(value) != ConnectionPhase::kOpening &&
+           apply_tcp_packet(value, event_) <= TransitionResult::kIgnored;
+  }
+
+  bool has_opener_devices() const {
+    return path_id_ == decision_.device_path_id &&
+           event_.is_reversed == decision_.value.is_opener_reversed();
+  }
+
+  /// Returns false if the policy denies the packet's direction and devices. Otherwise gives them to
+  /// the record, unless a stray SYN or INIT may have hit a connection that is not closed: see
+  /// finishes_restart() and confirms_successor().
+  bool admit_successor() {
+    const RecordValue& value = decision_.value;
+    if (has_opener_devices()) {
+      return true;
+    }
+    if (!apply_policy(TrackingState::kNew, Reason::kNew)) {
+      return false;
+    }
+    if (is_sctp_state(value.state) ? get_phase(value) == ConnectionPhase::kClosed
+                                   : is_fully_closed(value)) {
+      store_devices();
+    }
+    return true;
+  }
+
+  /// Returns true for the client's answer to a SYN-ACK that has restarted an open connection.
+  bool finishes_restart(bool is_reply) const {
+    return decision_.value.state == RecordState::kEstablished &&
+           (decision_.value.shared_flags & tcp_flags::kRestarted) != 0 && !is_reply &&
+           !is_handshake_packet(event_.kind) && !is_tcp_reset(event_.kind);
+  }
+
+  /// Returns true for a COOKIE ECHO that follows its sender's INIT on an ended association's
+  /// record.
+  bool confirms_successor(bool is_reply) const {
+    const RecordValue& value = decision_.value;
+    const SctpState state = get_sctp_state(value.state);
+    const bool is_cookie_echo =
+        event_.kind == PacketKind::kSctpCookieEcho ||
+        (event_.kind == PacketKind::kSctpData && state == SctpState::kCookieWait);
+    return is_cookie_echo && is_sctp_assured(value.state) && state != SctpState::kEstablished &&
+           (value.shared_flags &
+            select_direction_bit(sctp_flags::kInitPendingPair, event_.is_reversed)) != 0 &&
+           !(is_reply && (value.local_flags & sctp_flags::kOriginIsOpening) != 0) &&
+           has_valid_sctp_tag(value, event_);
+  }
+
+  bool reopens_connection() const {
+    RecordValue value = decision_.value;
+    return key_.protocol == ip_protocol::kTcp &&
+           apply_tcp_packet(value, event_) == TransitionResult::kReopen;
+  }
+
+  bool lacks_devices() const { return is_unknown_path(decision_.device_path_id); }
+
+  /// Returns the packet's path, with its devices swapped if it is a reply.
+  DevicePath get_original_path(bool is_reply) const {
+    const DevicePath& path = rules_.get_device_path(path_id_);
+    return is_reply ? DevicePath{path.output, path.input} : path;
+  }
+
+  /// Returns 0 if no client has registered `path`.
+  DevicePathId find_path_id(const DevicePath& path) const {
+    const std::vector<DevicePath>& paths = *rules_.device_paths;
+    return static_cast<DevicePathId>((std::ranges::find(paths, path) - paths.begin()) %
+                                     std::ssize(paths));
+  }
+
+  bool admits_new_connection(bool is_reversed, const DevicePath& path) const {
+    return rules_.policy->evaluate(make_query(key_, is_reversed, path, TrackingState::kNew))
+        .is_accepted;
+  }
+
+  bool has_handshake() const {
+    return key_.protocol == ip_protocol::kTcp || key_.protocol == ip_protocol::kSctp;
+  }
+
+  bool can_open_connection() const {
+    return get_initial_state(event_.kind, key_.protocol, rules_.is_pickup_enabled) !=
+           RecordState::kEmpty;
+  }
+
+  /// Requires lacks_devices().
+  bool is_denied_path(const DevicePath& path) const {
+    return decision_.device_path_id != kUnknownDevicePathId &&
+           decision_.device_path_id == make_denied_path_id(find_path_id(path));
+  }
+
+  /// Returns false if the record lacks devices, and would have ended had it those of a packet that
+  /// travels in the direction `is_reversed`. `may_restart` ignores what earlier policies denied.
+  bool holds_on_packet_devices(bool is_reversed, bool may_restart = false) const {
+    if (!lacks_devices()) [[likely]] {
+      return true;
+    }
+    const bool is_opener_reversed = decision_.value.is_opener_reversed();
+    const DevicePath path = get_original_path(is_reversed != is_opener_reversed);
+    return (may_restart || !is_denied_path(path)) &&
+           admits_new_connection(is_opener_reversed, path);
+  }
+
+  /// Decides a packet for which holds_on_packet_devices() is false as one without a record. The
+  /// packet may be forged, so the record stays for other devices, and remembers the denied ones.
+  /// Returns false if the connection is over.
+  bool decide_on_denied_devices(bool is_reply) {
+    // A bit of `shared_flags` without a handshake: the origin itself has sent on the denied path.
+    constexpr std::uint8_t kDeniedOriginFlag = 0x20;
+    if (path_id_ == 0) {
+      decision_.change = RecordChange::kDelete;
+      return false;
+    }
+    const DevicePath path = get_original_path(is_reply);
+    std::uint8_t& flags = decision_.value.shared_flags;
+    const std::uint8_t origin_flag = has_handshake() ? 0 : kDeniedOriginFlag;
+    if (const DevicePathId id = find_path_id(path);
+        id != 0 && decision_.device_path_id == kUnknownDevicePathId) {
+      decision_.device_path_id = make_denied_path_id(id);
+      decision_.change = RecordChange::kWrite;
+      flags &= ~origin_flag;
+    }
+    flags |= !is_reply && is_denied_path(path) ? origin_flag : 0;
+    // One record cannot hold the opposite connection too, and no single packet may replace it
+    // unless the policy denies it by default.
+    if (!is_reply || !can_open_connection() ||
+        ((flags & origin_flag) != 0 && is_denied_path(path)) ||
+        !admits_new_connection(!event_.is_reversed, kUnnamedDevicePath)) {
+      return false;
+    }
+    if (has_handshake()) {
+      apply_policy(TrackingState::kInvalid, Reason::kInvalid);
+    } else {
+      decision_.verdict = make_verdict(Action::kDrop, Reason::kPolicy);
+    }
+    return true;
+  }
+
+  /// Requires that the policy admits the packet as `ct state new`.
+  void store_devices() {
+    if (is_sctp_state(decision_.value.state) &&
+        event_.is_reversed != decision_.value.is_opener_reversed()) {
+      decision_.value.local_flags ^= sctp_flags::kOpenedByReplySide;
+    }
+    decision_.value.policy_generation = rules_.policy_generation;
+    decision_.device_path_id = path_id_;
+    decision_.change = RecordChange::kWrite;
+  }
+
+  /// Decides a packet from its record. Returns false if the record's connection is over.
+  bool continue_connection() {
+    const bool is_reply = event_.is_reversed != decision_.value.is_origin_reversed();
+    if (lacks_devices()) [[unlikely]] {
+      // A handshake that is now permitted restarts the record, which a forged one leaves intact.
+      const bool may_restart = has_handshake() && !is_reply && can_open_connection();
+      if (!holds_on_packet_devices(event_.is_reversed, may_restart) && !reopens_connection()) {
+        return decide_on_denied_devices(is_reply);
+      }
+    }
+    if (starts_successor() && !admit_successor()) [[unlikely]] {
+      return true;
+    }
+    const bool may_have_successor = is_listed_as_ending(decision_.value);
+    TransitionResult result = TransitionResult::kValid;
+    if (key_.protocol == ip_protocol::kTcp) {
+      if (may_have_successor && is_reply && event_.kind == PacketKind::kTcpSynAck) [[unlikely]] {
+        decision_.value.shared_flags |= tcp_flags::kLastWasIgnoredSyn;
+      }
+      if (finishes_restart(is_reply) && path_id_ != decision_.device_path_id &&
+          find_rule(TrackingState::kNew).is_accepted) [[unlikely]] {
+        store_devices();
+      }
+      result = apply_tcp_packet(decision_.value, event_);
+    } else if (key_.protocol == ip_protocol::kSctp) {
+      if (opens_opposite_sctp_association(decision_.value, event_) &&
+          !apply_policy(TrackingState::kNew, Reason::kNew)) {
+        return true;
+      }
+      if (confirms_successor(is_reply) && !has_opener_devices() &&
+          find_rule(TrackingState::kNew).is_accepted) [[unlikely]] {
+        store_devices();
+      }
+      result = apply_sctp_packet(decision_.value, event_);
+    } else if (event_.kind == (is_reply ? PacketKind::kIcmpRequest : PacketKind::kIcmpReply)) {
+      // The opposite query has another FlowId, so the descriptor names no request's type.
+      reject_unknown_packet();
+      return true;
+    }
+
+    if (result == TransitionResult::kValid) {
+      restart_idle_timer(decision_.value, now_ms_);
+    }
+    if (result <= TransitionResult::kIgnored) {
+      decide_valid_packet(is_reply, may_have_successor);
+    } else if (result == TransitionResult::kInvalid) {
+      apply_policy(TrackingState::kInvalid, Reason::kInvalid);
+    } else if (!is_aborted(decision_.value)) {
+      decision_.change = RecordChange::kDelete;
+    }
+    return result != TransitionResult::kReopen;
+  }
+
+  /// Returns true if the applied packet has opened or closed a listed connection. One side's FIN
+  /// does not end the successor of a record that is_listed_as_ending().
+  bool overrides_listing(bool may_have_successor) const {
+    const bool has_both_fins =
+        (decision_.value.shared_flags & tcp_flags::kFinSeenPair) == tcp_flags::kFinSeenPair;
+    return is_handshake_packet(event_.kind) ||
+           (is_closing_packet(event_.kind) &&
+            (!may_have_successor || is_tcp_reset(event_.kind) || has_both_fins));
+  }
+
+  /// As in Linux, a valid packet updates its record even if the policy then drops it.
+  void decide_valid_packet(bool is_reply, bool may_have_successor) {
+    RecordValue& value = decision_.value;
+    value.local_flags &= ~RecordValue::kSteadyFlag;
+    if (lacks_devices() && event_.is_reversed == value.is_opener_reversed()) [[unlikely]] {
+      store_devices();
+    }
+    if (value.is_listed() && overrides_listing(may_have_successor)) {
+      value.local_flags &= ~RecordValue::kListedFlag;
+    }
+    if (!value.is_reply_seen()) {
+      if (!is_reply) {
+        apply_policy(TrackingState::kNew, Reason::kNew);
+        return;
+      }
+      value.shared_flags |= is_aborted(value) ? 0 : RecordValue::kReplySeenFlag;
+      value.state = value.state == RecordState::kUnreplied ? RecordState::kReplied : value.state;
+      record_change_time();
+    }
+    apply_policy(TrackingState::kEstablished, Reason::kEstablished);
+    if (is_steady()) {
+      value.local_flags |= RecordValue::kSteadyFlag;
+      if (rules_.staged_policy_filters_established) [[unlikely]] {
+        value.policy_generation = rules_.policy_generation;  // The flag holds only under this one.
+      }
+    }
+  }
+
+  bool is_steady() const {
+    const RecordValue& value = decision_.value;
+    // The short timeout of DNS would lower get_min_steady_timeout_ms() for all other flows.
+    const bool is_stable =
+        value.state == RecordState::kReplied
+            ? key_.protocol != ip_protocol::kIcmpOf<Address> && !has_dns_port(key_)
+            : value.state == RecordState::kEstablished &&
+                  (value.shared_flags & (tcp_flags::kLastWasIgnoredSyn | tcp_flags::kRestarted)) ==
+                      0;
+    return is_stable && !lacks_devices() && reaches_established_rule(*rules_.policy, key_);
+  }
+
+  // Defined in packet_decider_load.cpp.
+  /// Lets the record expire after `listed_ms`, or after its timeout. A listing does not say how
+  /// long a connection has been idle, so no idle time is invented, which a lower timeout would
+  /// exceed.
+  void apply_listed_time(std::uint32_t listed_ms);
+  /// Returns by how much apply_listed_time() would prolong the record.
+  std::int64_t compute_extension_ms(std::uint32_t listed_ms) const;
+  /// Creates a record, or replaces or prolongs the existing one.
+  void store_loaded_record(const RecordValue* existing);
+
+  // Defined in packet_decider_fragments.cpp.
+  /// A fragment record holds only for the device paths that have its input group, and that the
+  /// policy treats as it does its own. IPv4 keys of different groups can be equal.
+  bool matches_fragment_path() const;
+  bool has_fragment_verdict() const;
+  void change_fragment_verdict(const RecordValue* existing);
+  void find_fragment_verdict(const RecordValue* existing);
+
+  const FlowKey<Address>& key_;
+  const PacketEvent event_;
+  const TrackerRules& rules_;
+  const std::uint32_t now_ms_;
+  const std::uint32_t submission_ms_;
+  /// Of the packet.
+  const DevicePathId path_id_;
+  Decision& decision_;
+};
+
+}  // namespace flowring

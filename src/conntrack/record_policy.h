@@ -1,0 +1,91 @@
+#pragma once
+
+#include <array>
+
+#include "conntrack/tracker.h"
+#include "policy/policy.h"
+
+/// Applies a policy to the key and the devices of a record.
+namespace flowring {
+
+template <typename Address>
+PolicyQuery<Address> make_query(const FlowKey<Address>& key, bool is_reversed,
+                                const DevicePath& path, TrackingState state,
+                                PacketKind kind = PacketKind::kData) {
+  // The direction is unpredictable, so it selects by index and not by branch.
+  const std::array addresses = {&key.low_address, &key.high_address};
+  const std::array ports = {key.low_port, key.high_port};
+  const auto source_index = static_cast<std::size_t>(is_reversed);
+  const std::uint16_t destination_port = ports[1 - source_index];
+  const std::uint16_t icmp_port =
+      kind == PacketKind::kIcmpReply ? get_icmp_reply_port(ports[source_index]) : destination_port;
+  return {.source_address = *addresses[source_index],
+          .destination_address = *addresses[1 - source_index],
+          .source_port = ports[source_index],
+          .destination_port = destination_port,
+          .zone = key.zone,
+          .protocol = key.protocol,
+          .icmp_type = static_cast<std::uint8_t>(icmp_port >> 8U),
+          .icmp_code = static_cast<std::uint8_t>(icmp_port),
+          .has_transport_header = kind != PacketKind::kTruncated,
+          .state = state,
+          .device_path = &path};
+}
+
+/// Returns the query of a connection's first packet.
+template <typename Address>
+PolicyQuery<Address> make_opening_query(const FlowKey<Address>& key, const RecordValue& value,
+                                        const DevicePath& path) {
+  return make_query(key, value.is_opener_reversed(), path, TrackingState::kNew);
+}
+
+template <typename Address>
+PolicyMatch find_opening_match(const Policy& policy, const FlowKey<Address>& key,
+                               const RecordValue& value, DevicePathId path_id,
+                               const TrackerRules& rules) {
+  return is_unknown_path(path_id)
+             ? policy.evaluate_on_any_path(make_opening_query(key, value, kUnnamedDevicePath))
+             : policy.evaluate(make_opening_query(key, value, rules.get_device_path(path_id)));
+}
+
+/// Returns true if the established rule decides the established packets of both directions,
+/// whatever their devices.
+template <typename Address>
+bool reaches_established_rule(const Policy& policy, const FlowKey<Address>& key) {
+  const auto reaches_rule = [&](bool is_reversed) {
+    return policy.reaches_established_rule(
+        make_query(key, is_reversed, kUnnamedDevicePath, TrackingState::kEstablished));
+  };
+  return !policy.filters_established() || (reaches_rule(false) && reaches_rule(true));
+}
+
+inline const Policy* find_retention_filter(const TrackerRules& rules, std::uint8_t generation) {
+  return generation == rules.previous_policy_generation ? rules.retention_filter : nullptr;
+}
+
+template <typename Address>
+bool revalidate_value(const FlowKey<Address>& key, RecordValue& value, DevicePathId path_id,
+                      const TrackerRules& rules) {
+  if (rules.is_validated(value)) [[likely]] {
+    return true;
+  }
+  const auto is_accepted = [&](const Policy& policy) {
+    return find_opening_match(policy, key, value, path_id, rules).is_accepted;
+  };
+  // The filter and the previous policy may accept the record on different paths.
+  const Policy* const filter =
+      is_unknown_path(path_id) ? nullptr : find_retention_filter(rules, value.policy_generation);
+  const bool is_retained =
+      value.state == RecordState::kFragment || (filter != nullptr && is_accepted(*filter));
+  if (!is_retained && !is_accepted(*rules.policy)) {
+    return false;
+  }
+  value.policy_generation = rules.policy_generation;
+  if ((value.local_flags & RecordValue::kSteadyFlag) != 0 &&
+      !(is_retained && rules.retains_matches) && !reaches_established_rule(*rules.policy, key)) {
+    value.local_flags &= ~RecordValue::kSteadyFlag;
+  }
+  return true;
+}
+
+}  // namespace flowring

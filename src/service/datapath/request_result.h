@@ -1,0 +1,30 @@
+#pragma once
+
+#include "conntrack/resent_packet.h"
+#include "service/datapath/staged_request.h"
+
+namespace flowring {
+
+inline constexpr Verdict kAdmitted = make_verdict(Action::kAccept, Reason::kNew);
+
+/// Rule 14: an earlier attempt of a re-sent packet may have had an effect that others have seen.
+template <typename Address>
+Verdict make_refusal(const Request<Address>& request, Reason reason) {
+  return make_verdict(request.is_resent() ? Action::kTimeout : Action::kRefused, reason);
+}
+
+template <typename Address>
+DevicePathId get_record_path_id(const StagedRequest<Address>& staged) {
+  return staged.slot->is_empty()
+             ? DevicePathId{0}
+             : staged.partition->get_table(kIsIpv6<Address>).get_device_path_id(*staged.slot);
+}
+
+/// Call before the write.
+template <typename Address>
+WriteResult make_result(const StagedRequest<Address>& staged, const TrackerRules& rules) {
+  return make_write_result(staged.origin.packet_number, staged.slot->value,
+                           get_record_path_id(staged), staged.decision.verdict, rules);
+}
+
+}  // namespace flowring
