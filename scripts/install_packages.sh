@@ -65,7 +65,7 @@ demo_packages=(jq)
 package_packages=(dpkg-dev file)
 lint_packages=(clang-format clang-tidy flake8 git mypy shellcheck)
 fuzz_packages=(clang libclang-rt-14-dev)
-bench_packages=(dpdk-dev openvswitch-switch-dpdk python3-matplotlib redis-server redis-tools)
+bench_packages=(dpdk-dev linux-perf openvswitch-switch-dpdk python3-matplotlib redis-server redis-tools)
 
 run_as_root() {
   if ((EUID == 0)); then "$@"; else sudo "$@"; fi

@@ -13,6 +13,7 @@ from .measurement import Measurement
 from .rate_search import MAX_RATE_OF_THREE_WORKERS, search_dedicated_rate
 from .single_faults import measure_single_faults
 from .soak import run_soak
+from .time_breakdown import measure_time_breakdown
 
 
 def count_cores(process_count: int) -> int:
@@ -98,6 +99,7 @@ TARGETS: dict[str, Callable[[Options], Result]] = {
     "hot-connections": overload.measure_hot_connections,
     "slow-card": overload.measure_slow_card,
     "overload": overload.measure_overload,
+    "time-breakdown": measure_time_breakdown,
     "maintenance": measure_maintenance,
     "block-list": measure_block_list,
     "workloads": workloads.measure_workloads,
