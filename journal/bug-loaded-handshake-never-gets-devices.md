@@ -1,5 +1,7 @@
 # A loaded record never got its devices after the server's SYN-ACK or FIN
 
+Superseded by [loaded-records-have-devices.md](loaded-records-have-devices.md).
+
 **Found by.** An independent test of the fix that gave loaded records their devices.
 
 **How it showed.** A loaded record's first packet was the server's SYN-ACK or FIN, and the client then sent data. A later policy that

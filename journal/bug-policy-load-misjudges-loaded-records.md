@@ -1,5 +1,7 @@
 # A policy with device rules misjudged loaded records
 
+Superseded by [loaded-records-have-devices.md](loaded-records-have-devices.md).
+
 **Found by.** An independent test of the operator's tools.
 
 **How it showed.** After a listing, a load and traffic, a policy with `iifname` rules ended 500 permitted connections and kept 500 denied ones. After a first fix it still did so if their clients had sent nothing since the load.

@@ -77,9 +77,7 @@ class PacketDecider {
     }
     switch (event_.kind) {
       case PacketKind::kRelatedLookup:
-        // An ICMP error travels against the packet that it quotes.
-        decision_.verdict = load_record(existing) && !is_aborted(decision_.value) &&
-                                    holds_on_packet_devices(!event_.is_reversed)
+        decision_.verdict = load_record(existing) && !is_aborted(decision_.value)
                                 ? kFoundVerdict
                                 : kNotFoundVerdict;
         break;
@@ -264,88 +262,6 @@ class PacketDecider {
            apply_tcp_packet(value, event_) == TransitionResult::kReopen;
   }
 
-  bool lacks_devices() const { return is_unknown_path(decision_.device_path_id); }
-
-  /// Returns the packet's path, with its devices swapped if it is a reply.
-  DevicePath get_original_path(bool is_reply) const {
-    const DevicePath& path = rules_.get_device_path(path_id_);
-    return is_reply ? DevicePath{path.output, path.input} : path;
-  }
-
-  /// Returns 0 if no client has registered `path`.
-  DevicePathId find_path_id(const DevicePath& path) const {
-    const std::vector<DevicePath>& paths = *rules_.device_paths;
-    return static_cast<DevicePathId>((std::ranges::find(paths, path) - paths.begin()) %
-                                     std::ssize(paths));
-  }
-
-  bool admits_new_connection(bool is_reversed, const DevicePath& path) const {
-    return rules_.policy->evaluate(make_query(key_, is_reversed, path, TrackingState::kNew))
-        .is_accepted;
-  }
-
-  bool has_handshake() const {
-    return key_.protocol == ip_protocol::kTcp || key_.protocol == ip_protocol::kSctp;
-  }
-
-  bool can_open_connection() const {
-    return get_initial_state(event_.kind, key_.protocol, rules_.is_pickup_enabled) !=
-           RecordState::kEmpty;
-  }
-
-  /// Requires lacks_devices().
-  bool is_denied_path(const DevicePath& path) const {
-    return decision_.device_path_id != kUnknownDevicePathId &&
-           decision_.device_path_id == make_denied_path_id(find_path_id(path));
-  }
-
-  /// Returns false if the record lacks devices, and would have ended had it those of a packet that
-  /// travels in the direction `is_reversed`. `may_restart` ignores what earlier policies denied.
-  bool holds_on_packet_devices(bool is_reversed, bool may_restart = false) const {
-    if (!lacks_devices()) [[likely]] {
-      return true;
-    }
-    const bool is_opener_reversed = decision_.value.is_opener_reversed();
-    const DevicePath path = get_original_path(is_reversed != is_opener_reversed);
-    return (may_restart || !is_denied_path(path)) &&
-           admits_new_connection(is_opener_reversed, path);
-  }
-
-  /// Decides a packet for which holds_on_packet_devices() is false as one without a record. The
-  /// packet may be forged, so the record stays for other devices, and remembers the denied ones.
-  /// Returns false if the connection is over.
-  bool decide_on_denied_devices(bool is_reply) {
-    // A bit of `shared_flags` without a handshake: the origin itself has sent on the denied path.
-    constexpr std::uint8_t kDeniedOriginFlag = 0x20;
-    if (path_id_ == 0) {
-      decision_.change = RecordChange::kDelete;
-      return false;
-    }
-    const DevicePath path = get_original_path(is_reply);
-    std::uint8_t& flags = decision_.value.shared_flags;
-    const std::uint8_t origin_flag = has_handshake() ? 0 : kDeniedOriginFlag;
-    if (const DevicePathId id = find_path_id(path);
-        id != 0 && decision_.device_path_id == kUnknownDevicePathId) {
-      decision_.device_path_id = make_denied_path_id(id);
-      decision_.change = RecordChange::kWrite;
-      flags &= ~origin_flag;
-    }
-    flags |= !is_reply && is_denied_path(path) ? origin_flag : 0;
-    // One record cannot hold the opposite connection too, and no single packet may replace it
-    // unless the policy denies it by default.
-    if (!is_reply || !can_open_connection() ||
-        ((flags & origin_flag) != 0 && is_denied_path(path)) ||
-        !admits_new_connection(!event_.is_reversed, kUnnamedDevicePath)) {
-      return false;
-    }
-    if (has_handshake()) {
-      apply_policy(TrackingState::kInvalid, Reason::kInvalid);
-    } else {
-      decision_.verdict = make_verdict(Action::kDrop, Reason::kPolicy);
-    }
-    return true;
-  }
-
   /// Requires that the policy admits the packet as `ct state new`.
   void store_devices() {
     if (is_sctp_state(decision_.value.state) &&
@@ -360,13 +276,6 @@ class PacketDecider {
   /// Decides a packet from its record. Returns false if the record's connection is over.
   bool continue_connection() {
     const bool is_reply = event_.is_reversed != decision_.value.is_origin_reversed();
-    if (lacks_devices()) [[unlikely]] {
-      // A handshake that is now permitted restarts the record, which a forged one leaves intact.
-      const bool may_restart = has_handshake() && !is_reply && can_open_connection();
-      if (!holds_on_packet_devices(event_.is_reversed, may_restart) && !reopens_connection()) {
-        return decide_on_denied_devices(is_reply);
-      }
-    }
     if (starts_successor() && !admit_successor()) [[unlikely]] {
       return true;
     }
@@ -424,9 +333,6 @@ class PacketDecider {
   void decide_valid_packet(bool is_reply, bool may_have_successor) {
     RecordValue& value = decision_.value;
     value.local_flags &= ~RecordValue::kSteadyFlag;
-    if (lacks_devices() && event_.is_reversed == value.is_opener_reversed()) [[unlikely]] {
-      store_devices();
-    }
     if (value.is_listed() && overrides_listing(may_have_successor)) {
       value.local_flags &= ~RecordValue::kListedFlag;
     }
@@ -457,7 +363,7 @@ class PacketDecider {
             : value.state == RecordState::kEstablished &&
                   (value.shared_flags & (tcp_flags::kLastWasIgnoredSyn | tcp_flags::kRestarted)) ==
                       0;
-    return is_stable && !lacks_devices() && reaches_established_rule(*rules_.policy, key_);
+    return is_stable && reaches_established_rule(*rules_.policy, key_);
   }
 
   // Defined in packet_decider_load.cpp.

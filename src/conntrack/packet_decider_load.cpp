@@ -37,12 +37,12 @@ void PacketDecider<Address>::store_loaded_record(const RecordValue* existing) {
   const bool may_update = record.is_exclusive == 0;
   const bool has_record = load_record(existing);
   const bool is_new = !has_record || (may_update && supersedes_record(*loaded, value));
+  // Packets have the real devices, and a line may have none.
+  const bool keeps_devices = has_record && (!value.is_listed() || path_id_ == 0);
   if (is_new) {
-    // A packet of the original direction has the real devices, and a listing has none.
-    const bool keeps_devices = has_record && (!value.is_listed() || path_id_ == 0) &&
-                               value.is_origin_reversed() == event_.is_reversed;
-    const DevicePathId listed_path_id = path_id_ == 0 ? kUnknownDevicePathId : path_id_;
-    const DevicePathId path_id = keeps_devices ? decision_.device_path_id : listed_path_id;
+    const DevicePathId path_id = keeps_devices && value.is_opener_reversed() == event_.is_reversed
+                                     ? decision_.device_path_id
+                                     : path_id_;
     // The client does not repeat a handshake's last ACK that passed on the predecessor's record.
     const bool has_final_ack = has_record && loaded->state == RecordState::kSynReceived &&
                                is_listed_as_ending(value) &&
@@ -62,13 +62,9 @@ void PacketDecider<Address>::store_loaded_record(const RecordValue* existing) {
     apply_listed_time(listed_ms);
     decision_.change = RecordChange::kWrite;
   }
-  if (may_update && lacks_devices() && value.is_opener_reversed() == event_.is_reversed) {
-    if (path_id_ != 0) {
-      store_devices();
-    } else if (std::exchange(decision_.device_path_id, kUnknownDevicePathId) !=
-               kUnknownDevicePathId) {
-      decision_.change = RecordChange::kWrite;  // A load also revives a connection that has ended.
-    }
+  if (may_update && !keeps_devices && value.is_opener_reversed() == event_.is_reversed &&
+      decision_.device_path_id != path_id_) {
+    store_devices();
   }
   decision_.verdict = is_new ? make_verdict(Action::kAccept, Reason::kNew) : kFoundVerdict;
 }

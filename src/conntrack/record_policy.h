@@ -32,20 +32,13 @@ PolicyQuery<Address> make_query(const FlowKey<Address>& key, bool is_reversed,
           .device_path = &path};
 }
 
-/// Returns the query of a connection's first packet.
-template <typename Address>
-PolicyQuery<Address> make_opening_query(const FlowKey<Address>& key, const RecordValue& value,
-                                        const DevicePath& path) {
-  return make_query(key, value.is_opener_reversed(), path, TrackingState::kNew);
-}
-
+/// Evaluates a connection's first packet.
 template <typename Address>
 PolicyMatch find_opening_match(const Policy& policy, const FlowKey<Address>& key,
                                const RecordValue& value, DevicePathId path_id,
                                const TrackerRules& rules) {
-  return is_unknown_path(path_id)
-             ? policy.evaluate_on_any_path(make_opening_query(key, value, kUnnamedDevicePath))
-             : policy.evaluate(make_opening_query(key, value, rules.get_device_path(path_id)));
+  return policy.evaluate(make_query(key, value.is_opener_reversed(), rules.get_device_path(path_id),
+                                    TrackingState::kNew));
 }
 
 /// Returns true if the established rule decides the established packets of both directions,
@@ -72,9 +65,7 @@ bool revalidate_value(const FlowKey<Address>& key, RecordValue& value, DevicePat
   const auto is_accepted = [&](const Policy& policy) {
     return find_opening_match(policy, key, value, path_id, rules).is_accepted;
   };
-  // The filter and the previous policy may accept the record on different paths.
-  const Policy* const filter =
-      is_unknown_path(path_id) ? nullptr : find_retention_filter(rules, value.policy_generation);
+  const Policy* const filter = find_retention_filter(rules, value.policy_generation);
   const bool is_retained =
       value.state == RecordState::kFragment || (filter != nullptr && is_accepted(*filter));
   if (!is_retained && !is_accepted(*rules.policy)) {

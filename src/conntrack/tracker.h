@@ -27,7 +27,6 @@ struct TrackerRules {
            value.policy_generation == staged_policy_generation;
   }
 
-  /// `id` must not be kUnknownDevicePathId.
   const DevicePath& get_device_path(DevicePathId id) const {
     return id == 0 ? kUnnamedDevicePath : device_paths->at(id);
   }
@@ -123,8 +122,7 @@ inline void restart_idle_timer(RecordValue& value, std::uint32_t now_ms) {
 }
 
 /// Brings a live record to the current policy generation. Returns false, and leaves the record
-/// unchanged, if the policy denies its original direction and devices as `ct state new`. It
-/// must deny a record with unknown devices on all of them.
+/// unchanged, if the policy denies its original direction and devices as `ct state new`.
 template <typename Address>
 bool revalidate_policy(Entry<Address>& entry, const TrackerRules& rules);
 

@@ -114,7 +114,7 @@ Classifier<Address>::Classifier(const Ruleset& ruleset)
   build_bit_vectors(ruleset, compute_rule_order(ruleset.rules, std::move(rule_indexes)));
   const bool needs_program = !ruleset.is_first_match_list();
   const bool tests_devices = input_devices_.is_tested() || output_devices_.is_tested();
-  if (needs_program || tests_devices) {
+  if (needs_program) {
     program_ =
         std::make_unique<const RuleProgram>(ruleset, decode_result(default_result_).is_accepted);
   }
@@ -125,15 +125,6 @@ Classifier<Address>::Classifier(const Ruleset& ruleset)
       std::visit([](auto... options) { return &search_rules<decltype(options)::value...>; },
                  make_constant(needs_program), make_constant(results_.size() <= kRulesPerWord),
                  make_constant(tests_devices), make_constant(!boxes_.is_empty()));
-  const auto select_any_path_search = [](auto has_one_word, auto has_boxes) {
-    return &search_rules<true, decltype(has_one_word)::value, false, decltype(has_boxes)::value,
-                         true>;
-  };
-  search_any_path_ =
-      program_ == nullptr
-          ? search_
-          : std::visit(select_any_path_search, make_constant(results_.size() <= kRulesPerWord),
-                       make_constant(!boxes_.is_empty()));
 }
 
 template <typename Address>
@@ -169,21 +160,10 @@ void Classifier<Address>::build_bit_vectors(const Ruleset& ruleset,
     results_.push_back(encode_result(order[bit_index], *rule.is_accepted));
   }
   states_and_protocols_ = FieldIndex<std::uint32_t>(constraints);
-
-  const IntervalSet included(Intervals{{0, 0}});
-  const IntervalSet excluded(Intervals{{1, 1}});
-  for (std::size_t bit_index = 0; bit_index < order.size(); ++bit_index) {
-    const Rule& rule = ruleset.rules[order[bit_index]];
-    const bool is_excluded =
-        rule.tests_devices() && rule.next_index == 0 && rule.is_accepted == false;
-    constraints[bit_index].values = is_excluded ? &excluded : &included;
-  }
-  any_path_rules_ = FieldIndex<std::uint32_t>(constraints);
 }
 
 template <typename Address>
-template <bool kHasProgram, bool kHasOneWord, bool kTestsDevices, bool kHasBoxes,
-          bool kSearchesAnyPath>
+template <bool kHasProgram, bool kHasOneWord, bool kTestsDevices, bool kHasBoxes>
 [[gnu::flatten]] PolicyMatch Classifier<Address>::search_rules(const Classifier& self,
                                                                const PolicyQuery<Address>& query) {
   const bool is_icmp = query.protocol == IPPROTO_ICMP || query.protocol == IPPROTO_ICMPV6;
@@ -216,9 +196,7 @@ template <bool kHasProgram, bool kHasOneWord, bool kTestsDevices, bool kHasBoxes
       box_result = box_result < lower_bound ? search_boxes(lower_bound) : box_result;
       return std::min(box_result, search_bits(lower_bound));
     };
-    if constexpr (kSearchesAnyPath) {
-      return self.program_->run_all_branches(query, find_result);
-    } else if constexpr (kHasProgram) {
+    if constexpr (kHasProgram) {
       return self.program_->run_steps(query, find_result);
     } else {
       return decode_result(std::min(box_result, search_bits(0)));
@@ -232,9 +210,7 @@ template <bool kHasProgram, bool kHasOneWord, bool kTestsDevices, bool kHasBoxes
                          self.destination_ports_.find_word(destination_port) &
                          self.zones_.find_word_if_tested(query.zone) &
                          self.states_and_protocols_.find_word(state_and_protocol);
-    if constexpr (kSearchesAnyPath) {
-      word &= self.any_path_rules_.find_word(0);
-    } else if (path != nullptr) {
+    if (path != nullptr) {
       word &= path == &kUnnamedDevicePath ? self.unnamed_path_word_ : self.find_word(*path);
     }
     return find_decision([&](std::uint32_t lower_bound) -> std::uint32_t {
@@ -258,9 +234,6 @@ template <bool kHasProgram, bool kHasOneWord, bool kTestsDevices, bool kHasBoxes
                          self.zones_.find_row(query.zone),
                          self.states_and_protocols_.find_row(state_and_protocol), device_rows...);
     };
-    if constexpr (kSearchesAnyPath) {
-      return search_fields(self.any_path_rules_.find_row(0));
-    }
     if (path == nullptr) {
       return search_fields();
     }
@@ -275,7 +248,7 @@ template <typename Address>
 void Classifier<Address>::list_memory(MemoryRanges& ranges) const {
   const auto list_parts = [&](const auto&... parts) { (parts.list_memory(ranges), ...); };
   list_parts(boxes_, source_addresses_, destination_addresses_, source_ports_, destination_ports_,
-             zones_, states_and_protocols_, input_devices_, output_devices_, any_path_rules_);
+             zones_, states_and_protocols_, input_devices_, output_devices_);
   append_memory(ranges, results_);
 }
 

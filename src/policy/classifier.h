@@ -27,10 +27,6 @@ class Classifier {
   /// A null `query.device_path` stands for any path: the search ends at the first rule that would
   /// match on some paths only.
   PolicyMatch find_match(const PolicyQuery<Address>& query) const { return search_(*this, query); }
-  /// See Policy::evaluate_on_any_path(). Requires a null `query.device_path`.
-  PolicyMatch find_match_on_any_path(const PolicyQuery<Address>& query) const {
-    return search_any_path_(*this, query);
-  }
   bool distinguishes_paths(const DevicePath& left, const DevicePath& right) const {
     return input_devices_.distinguishes_devices(left.input, right.input) ||
            output_devices_.distinguishes_devices(left.output, right.output);
@@ -41,8 +37,7 @@ class Classifier {
   using AddressKey = decltype(get_address_value(Address{}));
 
   /// `kHasOneWord`: the bit vectors have at most kRulesPerWord rules.
-  template <bool kHasProgram, bool kHasOneWord, bool kTestsDevices, bool kHasBoxes,
-            bool kSearchesAnyPath = false>
+  template <bool kHasProgram, bool kHasOneWord, bool kTestsDevices, bool kHasBoxes>
   static PolicyMatch search_rules(const Classifier& self, const PolicyQuery<Address>& query);
 
   std::uint64_t find_word(const DevicePath& path) const {
@@ -52,7 +47,6 @@ class Classifier {
 
   /// The instance of search_rules() that has only what this ruleset needs.
   PolicyMatch (*search_)(const Classifier&, const PolicyQuery<Address>&);
-  PolicyMatch (*search_any_path_)(const Classifier&, const PolicyQuery<Address>&);
   BoxClassifier<AddressKey> boxes_;
   FieldIndex<AddressKey> source_addresses_;
   FieldIndex<AddressKey> destination_addresses_;
@@ -63,8 +57,6 @@ class Classifier {
   FieldIndex<std::uint32_t> states_and_protocols_;
   DeviceIndex input_devices_;
   DeviceIndex output_devices_;
-  /// Key 0 has all rules but those that drop on some device paths only.
-  FieldIndex<std::uint32_t> any_path_rules_;
   /// find_word() of the path that most packets have.
   std::uint64_t unnamed_path_word_ = 0;
   /// `rule_index << 1 | is_accepted` for each bit, so the minimum is the first match.

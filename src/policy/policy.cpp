@@ -136,14 +136,6 @@ PolicyMatch Policy::evaluate(const PolicyQuery<Address>& query) const {
   return std::get<Classifier<Address>>(classifiers_->by_family).find_match(query);
 }
 
-template <typename Address>
-PolicyMatch Policy::evaluate_on_any_path(PolicyQuery<Address> query) const {
-  query.device_path = nullptr;
-  return std::get<Classifier<Address>>(classifiers_->by_family).find_match_on_any_path(query);
-}
-
-template PolicyMatch Policy::evaluate_on_any_path(PolicyQuery<Ipv4Address>) const;
-template PolicyMatch Policy::evaluate_on_any_path(PolicyQuery<Ipv6Address>) const;
 template PolicyMatch Policy::evaluate(const PolicyQuery<Ipv4Address>&) const;
 template PolicyMatch Policy::evaluate(const PolicyQuery<Ipv6Address>&) const;
 

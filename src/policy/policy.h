@@ -66,11 +66,6 @@ class Policy {
   template <typename Address>
   PolicyMatch evaluate(const PolicyQuery<Address>& query) const;
 
-  /// Returns an accepting match unless `query` is dropped whichever of the rules' device tests
-  /// hold. It can also accept after many jumps that test devices. Ignores its `device_path`.
-  template <typename Address>
-  PolicyMatch evaluate_on_any_path(PolicyQuery<Address> query) const;
-
   std::uint32_t get_rule_count() const { return static_cast<std::uint32_t>(rule_sources_.size()); }
   /// `rule_index` must be less than get_rule_count().
   std::size_t get_rule_line(std::uint32_t rule_index) const;

@@ -4,9 +4,6 @@
 #include <cstdint>
 #include <vector>
 
-#include <boost/container/flat_set.hpp>
-#include <boost/container/small_vector.hpp>
-
 #include "policy/address_value.h"
 #include "policy/ruleset.h"
 #include "policy/set_index.h"
@@ -47,35 +44,7 @@ class RuleProgram {
     }
   }
 
-  /// As run_steps(), but follows both outcomes of each device test. Returns the first accepting
-  /// match, or else the last one. `min_result` never decreases. The result also accepts after
-  /// kMaxBranchCount device tests, which bounds the time for one record.
-  template <typename Address, typename Search>
-  PolicyMatch run_all_branches(const PolicyQuery<Address>& query, Search find_result) const {
-    boost::container::small_flat_set<std::uint32_t, 16> start_indexes = {0};
-    for (int branch_count = 0;;) {
-      const std::uint32_t index =
-          decode_result(find_result(encode_result(*start_indexes.begin(), false))).rule_index;
-      start_indexes.erase(start_indexes.begin(), start_indexes.upper_bound(index));
-      const Step& step = steps_[index];
-      const bool can_match = passes_set_tests(query, step);
-      if (can_match && step.tests_devices && ++branch_count > kMaxBranchCount) {
-        return {true, step.match.rule_index};
-      }
-      if (!can_match || step.tests_devices) {
-        start_indexes.insert(index + 1);
-      }
-      if (can_match && step.next_index != 0) {
-        start_indexes.insert(step.next_index);
-      } else if (can_match && (step.match.is_accepted || start_indexes.empty())) {
-        return step.match;
-      }
-    }
-  }
-
  private:
-  static constexpr int kMaxBranchCount = 16;
-
   struct Step {
     PolicyMatch match;
     std::uint32_t next_index = 0;

@@ -145,7 +145,7 @@ class RecordTable {
 
  private:
   static constexpr unsigned kMarkBit = 0x100;
-  static_assert(kUnknownDevicePathId < kMarkBit);
+  static_assert(kMaxDevicePathId < kMarkBit);
 
   template <typename Address, typename Visitor>
   auto read_entry_as(const Slot& slot, const Visitor& visit) const {

@@ -63,23 +63,24 @@ def test_policy_load_sees_the_devices_of_each_connection_on_every_owner(cluster)
     assert send_replies(cluster, dmz_flows, *LAN_TO_WAN) == {ESTABLISHED}
 
 
-def test_policy_load_judges_loaded_connections_by_their_packets(cluster):
-    lan_flows, dmz_flows, blocked_flows = map(make_flows, (5001, 5002, 5003))
-    for flows in lan_flows, dmz_flows, blocked_flows:
+def test_policy_load_judges_loaded_connections_by_their_devices(cluster):
+    lan_flows, dmz_flows, unnamed_flows = map(make_flows, (5001, 5002, 5003))
+    for flows in lan_flows, dmz_flows, unnamed_flows:
         send_requests(cluster, flows)
         assert send_replies(cluster, flows) == {ESTABLISHED}
     listing = cluster.directory / "connections.txt"
     listing.write_text(cluster.run("conntrack", "-L").stdout)
     cluster.run("conntrack", "-F")
-    cluster.run("conntrack", "--load-file", listing)
+    for port, options in (5001, LAN_TO_WAN[:2]), (5002, DMZ_TO_WAN[:2]), (5003, ()):
+        cluster.run("conntrack", "--load-file", listing, "-p", "udp", f"--dport={port}", *options)
     kill_card(cluster, 1)
 
-    load_rules(cluster, ESTABLISHED_RULE, "udp dport 5003 drop", 'iifname "lan" accept')
-    assert len(cluster.run("conntrack", "-L").stdout.splitlines()) == 100
-    for send_packets in send_replies, send_requests:
-        assert send_packets(cluster, lan_flows, *LAN_TO_WAN) == {ESTABLISHED}
-        assert send_packets(cluster, dmz_flows, *DMZ_TO_WAN) == {DENIED}
-        assert send_packets(cluster, blocked_flows, *LAN_TO_WAN) == {DENIED}
+    load_rules(cluster, ESTABLISHED_RULE, 'iifname "lan" accept')
+    assert len(cluster.run("conntrack", "-L").stdout.splitlines()) == 50
+    load_rules(cluster, ESTABLISHED_RULE, 'iifname != "wan" accept')
+    assert send_replies(cluster, lan_flows, *LAN_TO_WAN) == {ESTABLISHED}
+    assert send_replies(cluster, dmz_flows, *DMZ_TO_WAN) == {DENIED}
+    assert send_replies(cluster, unnamed_flows, *LAN_TO_WAN) == {DENIED}
 
 
 def test_device_rule_before_the_established_rule_sees_every_packet(cluster):

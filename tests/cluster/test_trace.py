@@ -113,7 +113,7 @@ def test_trace_names_the_deciding_rule(cluster):
     assert "services.nft:3: counter accept\nrule:           line 5: ct state established" in output
 
 
-def test_trace_without_devices_predicts_the_deletion_of_a_loaded_record(cluster, tmp_path):
+def test_trace_finds_no_loaded_record_that_a_device_rule_has_ended(cluster, tmp_path):
     replay_packets(cluster, [WEB.build_udp()])
     listing, policy = tmp_path / "listing.txt", tmp_path / "lan.nft"
     listing.write_text(cluster.run("conntrack", "-L").stdout)
@@ -127,7 +127,7 @@ def test_trace_without_devices_predicts_the_deletion_of_a_loaded_record(cluster,
     """)
     cluster.run("policy", "load", policy)
     trace = trace_packet(cluster, WEB, "udp")
-    assert trace["record"] is not None
+    assert trace["record"] is None
     assert replay_packets(cluster, [WEB.build_udp()]) == [get_verdict(trace)]
     assert cluster.run("conntrack", "-L").stdout == ""
     assert trace["record_after"] is None

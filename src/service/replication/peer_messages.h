@@ -130,7 +130,7 @@ struct EntryItem {
 
 static_assert(sizeof(LeaseRequest) == 24 && sizeof(LeaseGrant) == 24 && sizeof(StreamHeader) == 40);
 static_assert(sizeof(ItemHeader) == 16);
-static_assert(kUnknownDevicePathId <= UINT8_MAX);
+static_assert(kMaxDevicePathId <= UINT8_MAX);
 static_assert(sizeof(EntryItem) == 48 && offsetof(EntryItem, max_ack) == 32);
 static_assert(offsetof(EntryItem, shared_flags) == 32 + offsetof(RecordValue, shared_flags) &&
               offsetof(EntryItem, local_flags) == 32 + offsetof(RecordValue, local_flags));

@@ -26,7 +26,7 @@ class LoadedHandshakeTest : public TrackerFixture<Ipv4Address> {
   }
 };
 
-TEST_F(LoadedHandshakeTest, loaded_record_takes_devices_after_the_servers_syn_ack_or_fin) {
+TEST_F(LoadedHandshakeTest, loaded_record_keeps_its_devices_after_the_servers_syn_ack_or_fin) {
   tracker_.device_path_id = static_cast<DevicePathId>(tracker_.device_paths.size());
   tracker_.device_paths.push_back({make_device("inside", kNoDeviceGroup), {}});
   for (const auto& [state, kind] :
@@ -34,10 +34,10 @@ TEST_F(LoadedHandshakeTest, loaded_record_takes_devices_after_the_servers_syn_ac
         std::pair{kEstablished, kTcpSynAck}, std::pair{kEstablished, kTcpFin}}) {
     ++flow_.source_port;
     load_stateful_policy("accept");
-    const DevicePathId path_id = std::exchange(tracker_.device_path_id, 0);
     load_record(state);
-    tracker_.device_path_id = path_id;
+    const DevicePathId path_id = std::exchange(tracker_.device_path_id, 0);
     send_from_server(kind);
+    tracker_.device_path_id = path_id;
     send_from_client();
     load_stateful_policy("iifname inside accept");
     EXPECT_EQ(send_from_client(), "accept established");

@@ -1,7 +1,6 @@
 // Loaded, picked-up and reset records last as long as their connections, and no longer.
 
 #include "conntrack/loaded_record.h"
-#include "support/known_issue.h"
 #include "unit/conntrack/tracker_fixture.h"
 
 namespace flowring {
@@ -138,23 +137,6 @@ TEST_F(RecordLifetimeTest, only_the_client_confirms_the_successor_of_a_loaded_cl
   }
 }
 
-TEST_F(RecordLifetimeTest, loaded_record_takes_the_devices_of_its_first_permitted_original_packet) {
-  load_stateful_policy("iifname outside drop\naccept");
-  load_record(kEstablished, 300);
-  select_input_device("outside");
-  send_from_server();
-  send_from_client();
-  EXPECT_EQ(get_record().local_flags & RecordValue::kSteadyFlag, 0);
-  select_input_device("inside");
-  send_from_client();
-  EXPECT_NE(get_record().local_flags & RecordValue::kSteadyFlag, 0);
-  tracker_.fail_over();
-  load_stateful_policy("iifname inside accept");
-  EXPECT_TRUE(has_record());
-  load_stateful_policy("iifname inside drop\naccept");
-  EXPECT_FALSE(has_record());
-}
-
 TEST_F(RecordLifetimeTest, stray_syn_leaves_the_devices_of_an_open_connection) {
   select_input_device("lan1");
   complete_handshake();
@@ -188,219 +170,90 @@ TEST_F(RecordLifetimeTest, fins_between_two_loads_count_for_the_successor_of_a_c
   }
 }
 
-TEST_F(RecordLifetimeTest, device_rule_keeps_a_loaded_connection_whose_client_is_silent) {
-  load_record(kEstablished, 300);
-  load_stateful_policy("iifname inside accept");
-  select_input_device("inside");
-  EXPECT_EQ(send_from_client(), "accept established");
-}
-
-TEST_F(RecordLifetimeTest, device_rule_decides_each_packet_until_a_loaded_record_has_devices) {
-  load_record(kEstablished, 300);
-  select_input_device("outside", "inside");
-  send_from_server(kTcpFin);
-  tracker_.fail_over();
-  load_stateful_policy("iifname guest drop\naccept");
-  EXPECT_EQ(send_from_server(), "accept established");
-  EXPECT_EQ(send_from_client(kRelatedLookup), "accept established");
-  select_input_device("outside", "guest");
-  EXPECT_EQ(send_from_server(), "drop unknown");
-  EXPECT_EQ(send_from_client(kRelatedLookup), "drop unknown");
-  select_input_device("guest", "outside");
-  EXPECT_EQ(send_from_client(kTcpRst, kClientSequence), "drop unknown");
+TEST_F(RecordLifetimeTest, device_rule_keeps_a_silent_loaded_connection_of_a_permitted_device) {
   select_input_device("inside", "outside");
-  EXPECT_EQ(send_from_client(), "accept established");
-  select_input_device("outside", "guest");
+  load_record(kEstablished, 300);
+  tracker_.fail_over();
+  load_stateful_policy("iifname inside accept");
+  select_input_device("outside", "inside");
   EXPECT_EQ(send_from_server(), "accept established");
+  EXPECT_NE(get_record().local_flags & RecordValue::kSteadyFlag, 0);
 }
 
-TEST_F(RecordLifetimeTest, packet_on_denied_devices_ends_a_loaded_connection) {
-  for (const bool is_from_client : {true, false}) {
-    tracker_.device_path_id = 0;
-    load_stateful_policy("accept");
-    load_record(kEstablished, 300);
+// The empty name is path 0.
+TEST_F(RecordLifetimeTest, next_policy_revives_no_silent_loaded_connection_of_a_denied_device) {
+  for (const std::string_view name : {"guest", ""}) {
+    select_input_device(name);
+    ASSERT_EQ(load_record(kEstablished, 300), "accept new");
     load_stateful_policy("iifname inside accept");
-    select_input_device("outside", "inside");
-    EXPECT_EQ(send_from_server(), "accept established");
-    select_input_device("guest", "guest");
-    EXPECT_EQ(send_packet(make_packet(is_from_client, kData)), "drop unknown");
+    EXPECT_FALSE(has_record()) << name;  // Revalidates the record, as the sweep does.
     load_stateful_policy("accept");
-    EXPECT_FALSE(has_record());
+    EXPECT_EQ(send_from_client(), "drop unknown") << name;
   }
 }
 
-TEST_F(RecordLifetimeTest, denied_loaded_flow_does_not_block_the_opposite_flow) {
-  flow_.protocol = ip_protocol::kUdp;
-  load_record(kReplied, 100);
-  load_stateful_policy("iifname outside drop\naccept");
-  select_input_device("outside", "inside");
-  EXPECT_EQ(send_from_client(), "drop policy");
-  tracker_.fail_over();
-  select_input_device("inside", "outside");
-  EXPECT_EQ(send_from_server(), "accept new");
-  select_input_device("outside", "inside");
-  EXPECT_EQ(send_from_client(), "accept established");
+TEST_F(RecordLifetimeTest, packet_on_denied_devices_deletes_a_loaded_record) {
+  for (const std::string_view name : {"guest", ""}) {
+    for (const PacketKind kind : {kTcpFin, kData}) {
+      select_input_device(name);
+      ASSERT_EQ(load_record(kEstablished, 300), "accept new");
+      load_stateful_policy("iifname inside accept");
+      select_input_device("guest");
+      EXPECT_EQ(send_from_client(kind), "drop unknown");
+      EXPECT_TRUE(tracker_.records.empty()) << name;
+      load_stateful_policy("accept");
+    }
+  }
 }
 
 TEST_F(RecordLifetimeTest, silent_denied_loaded_flow_does_not_block_the_opposite_flow) {
-  flow_.protocol = ip_protocol::kUdp;
-  load_record(kReplied, 100);
-  load_stateful_policy("iifname outside drop\naccept");
-  select_input_device("inside", "outside");
-  EXPECT_KNOWN_ISSUE(EXPECT_EQ(send_from_server(), "accept new"));
-}
-
-TEST_F(RecordLifetimeTest, stray_datagram_from_a_third_device_leaves_a_loaded_flow) {
-  flow_.protocol = ip_protocol::kUdp;
-  load_stateful_policy("oifname guest drop\niifname outside drop\naccept");
-  load_record(kReplied, 100);
-  select_input_device("inside", "guest");
-  select_input_device("guest", "inside");
-  send_from_server();
-  send_from_server();
-  load_stateful_policy("iifname inside accept");
-  select_input_device("outside", "inside");
-  EXPECT_EQ(send_from_server(), "accept established");
-}
-
-TEST_F(RecordLifetimeTest, stray_datagram_prolongs_no_loaded_flow) {
-  flow_.protocol = ip_protocol::kUdp;
-  load_stateful_policy("iifname outside drop\naccept");
-  load_record(kReplied, 2);
-  select_input_device("inside", "outside");
-  send_from_server();
-  advance_time(3);
-  select_input_device("outside", "inside");
-  EXPECT_EQ(send_from_server(), "drop policy");
-}
-
-TEST_F(RecordLifetimeTest, syn_on_a_formerly_denied_path_leaves_a_loaded_connection) {
-  load_stateful_policy("iifname guest drop\naccept");
-  load_record(kEstablished, 300);
-  select_input_device("guest", "outside");
-  send_from_client();
-  load_stateful_policy("accept");
-  send_from_client(kTcpSyn);
-  select_input_device("inside", "outside");
-  EXPECT_EQ(send_from_client(), "accept established");
-}
-
-TEST_F(RecordLifetimeTest, denied_loaded_association_does_not_block_the_opposite_one) {
-  flow_.protocol = ip_protocol::kSctp;
-  load_record(make_record_state(SctpState::kEstablished), 100);
-  load_stateful_policy("iifname inside accept");
-  select_input_device("inside", "outside");
-  EXPECT_EQ(send_from_server(kSctpInit, 11), "accept new");
-}
-
-TEST_F(RecordLifetimeTest, forged_packet_on_denied_devices_ends_no_loaded_connection) {
-  for (const PacketKind kind : {kData, kTcpSyn, kTcpRst}) {
-    ++flow_.zone;
-    tracker_.device_path_id = 0;
+  for (const auto& [protocol, state, kind] :
+       {std::tuple(ip_protocol::kUdp, kReplied, kData),
+        {ip_protocol::kSctp, make_record_state(SctpState::kEstablished), kSctpInit}}) {
+    flow_.protocol = protocol;
     load_stateful_policy("accept");
-    load_record(kEstablished, 300);
-    load_stateful_policy("iifname inside accept");
     select_input_device("outside", "inside");
-    EXPECT_TRUE(send_from_client(kind).starts_with("drop"));
-    load_stateful_policy("iifname inside tcp dport 443 accept");
-    EXPECT_EQ(send_from_server(), "accept established");
+    ASSERT_EQ(load_record(state, 100), "accept new");
+    load_stateful_policy("iifname outside drop\naccept");
     select_input_device("inside", "outside");
-    EXPECT_EQ(send_from_client(), "accept established");
+    EXPECT_EQ(send_from_server(kind, 11), "accept new");
   }
 }
 
-TEST_F(RecordLifetimeTest, stray_syn_from_a_third_device_leaves_a_loaded_connection) {
-  load_stateful_policy("iifname outside drop\naccept");
-  load_record(kEstablished, 300);
-  select_input_device("guest", "outside");
-  send_from_server(kTcpSyn);
-  select_input_device("outside", "inside");
-  EXPECT_EQ(send_from_server(), "accept established");
-}
-
-TEST_F(RecordLifetimeTest, fin_on_denied_devices_ends_a_loaded_connection) {
-  load_record(kEstablished, 300);
-  load_stateful_policy("iifname inside accept");
-  select_input_device("guest", "outside");
-  ASSERT_EQ(send_from_client(kTcpFin), "drop unknown");
-  load_stateful_policy("accept");
-  EXPECT_EQ(send_from_client(), "drop unknown");
-  select_input_device("outside", "guest");
-  EXPECT_FALSE(has_record());
-}
-
-// The record stays for other devices, in case the packet was forged.
-TEST_F(RecordLifetimeTest, packet_on_denied_devices_deletes_a_loaded_record) {
-  for (const auto& [kind, rules] :
-       {std::pair(kTcpFin, "iifname inside accept"), {kData, "iifname guest drop\naccept"}}) {
-    ++flow_.zone;
-    tracker_.device_path_id = 0;
-    load_record(kEstablished, 300);
-    load_stateful_policy(rules);
-    select_input_device("guest");
-    ASSERT_EQ(send_from_client(kind), "drop unknown");
-    load_stateful_policy("accept");
-    const bool is_found = has_record();
-    EXPECT_KNOWN_ISSUE(EXPECT_FALSE(is_found));
+TEST_F(RecordLifetimeTest, forged_packet_on_other_devices_leaves_a_loaded_connection) {
+  for (const PacketKind kind : {kData, kTcpSyn, kTcpSynAck, kTcpRst}) {
+    for (const bool is_from_client : {true, false}) {
+      ++flow_.zone;
+      select_input_device("inside", "outside");
+      ASSERT_EQ(load_record(kEstablished, 300), "accept new");
+      load_stateful_policy("iifname { inside, guest } accept");
+      select_input_device("guest", "outside");
+      send_packet(make_packet(is_from_client, kind));
+      load_stateful_policy("iifname inside accept");
+      select_input_device("outside", "inside");
+      EXPECT_EQ(send_from_server(), "accept established");
+    }
   }
 }
 
-TEST_F(RecordLifetimeTest, fin_of_a_client_without_devices_ends_a_denied_loaded_connection) {
+TEST_F(RecordLifetimeTest, repeated_load_replaces_the_devices_of_a_load_if_it_has_any) {
   load_record(kEstablished, 300);
-  load_stateful_policy("iifname inside accept");
-  ASSERT_EQ(send_from_client(kTcpFin), "drop unknown");
-  load_stateful_policy("accept");
-  EXPECT_FALSE(has_record());
-}
-
-TEST_F(RecordLifetimeTest, next_policy_revives_no_loaded_connection_of_a_denied_device) {
-  load_record(kEstablished, 300);
-  load_stateful_policy("iifname guest drop\naccept");
-  select_input_device("guest", "outside");
-  ASSERT_NE(send_from_client(), "accept established");
+  for (const std::string_view name : {"guest", "inside", ""}) {
+    select_input_device(name);
+    EXPECT_EQ(load_record(kEstablished, 300), "accept established");
+  }
   tracker_.fail_over();
-  load_stateful_policy("accept");
-  EXPECT_EQ(send_from_client(), "drop unknown");
-  select_input_device("outside", "guest");
-  EXPECT_FALSE(has_record());
-  EXPECT_EQ(send_from_server(), "drop unknown");
-  select_input_device("guest", "outside");
-  EXPECT_TRUE(send_from_client(kTcpSyn).starts_with("accept"));
-  EXPECT_EQ(send_from_server(kTcpSynAck), "accept established");
-  EXPECT_EQ(send_from_client(), "accept established");
-}
-
-TEST_F(RecordLifetimeTest, repeated_load_revives_a_connection_of_a_denied_device) {
-  load_record(kEstablished, 300);
-  load_stateful_policy("iifname guest drop\naccept");
-  select_input_device("guest");
-  send_from_client();
-  load_stateful_policy("accept");
-  tracker_.device_path_id = 0;
-  load_record(kEstablished, 200);
-  select_input_device("guest");
-  EXPECT_EQ(send_from_client(), "accept established");
-}
-
-TEST_F(RecordLifetimeTest, next_policy_revives_no_silent_loaded_connection_of_a_denied_device) {
-  load_record(kEstablished, 300);
-  select_input_device("guest");
-  load_stateful_policy("iifname guest drop\naccept");
-  load_stateful_policy("accept");
-  EXPECT_KNOWN_ISSUE(EXPECT_EQ(send_from_client(), "drop unknown"));
-}
-
-TEST_F(RecordLifetimeTest, policy_ends_a_loaded_connection_that_it_denies_on_all_devices) {
-  load_record(kEstablished, 300);
-  load_stateful_policy("iifname guest drop\ntcp dport 443 drop\niifname inside accept");
-  EXPECT_FALSE(has_record());
-}
-
-TEST_F(RecordLifetimeTest, device_rule_ends_the_connection_of_a_client_without_devices) {
-  load_record(kEstablished, 300);
-  send_from_client();
   load_stateful_policy("iifname inside accept");
-  EXPECT_FALSE(has_record());
+  EXPECT_TRUE(has_record());
+}
+
+TEST_F(RecordLifetimeTest, load_leaves_the_devices_of_packets) {
+  select_input_device("inside");
+  complete_handshake();
+  select_input_device("guest");
+  EXPECT_EQ(load_record(kEstablished, 300), "accept established");
+  load_stateful_policy("iifname inside accept");
+  EXPECT_TRUE(has_record());
 }
 
 TEST_F(RecordLifetimeTest, stray_init_leaves_the_devices_of_a_closing_association) {
@@ -445,14 +298,6 @@ TEST_F(RecordLifetimeTest, heartbeats_replace_the_only_tag_that_a_loaded_record_
     EXPECT_EQ(send_from_server(kSctpPayload, 22), "accept established");
     EXPECT_EQ(send_packet(make_packet(knows_client_tag, kSctpPayload, 99)), "drop invalid");
   }
-}
-
-TEST_F(RecordLifetimeTest, repeated_load_adds_devices) {
-  load_record(kEstablished, 300);
-  select_input_device("inside");
-  EXPECT_EQ(load_record(kEstablished, 300), "accept established");
-  load_stateful_policy("iifname inside accept");
-  EXPECT_TRUE(has_record());
 }
 
 TEST_F(RecordLifetimeTest, resent_creation_claims_only_the_record_that_it_describes) {

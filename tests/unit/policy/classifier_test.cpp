@@ -76,39 +76,6 @@ TYPED_TEST(ClassifierTest, established_rule_decides_on_every_path_if_it_is_reach
   EXPECT_GT(reached_count, 1000);
 }
 
-TYPED_TEST(ClassifierTest, query_is_dropped_on_any_path_only_if_every_path_drops_it) {
-  std::array<int, 2> verdict_counts{};
-  for (std::uint64_t seed = 0; seed < 500; ++seed) {
-    RandomScript generator(seed);
-    const auto policy = compile_policy(generator.generate_text(seed % 50 == 0 ? 200 : 0));
-    for (int index = 0; index < 40; ++index) {
-      auto query = generator.generate_query<TypeParam>();
-      const bool is_accepted = policy->evaluate_on_any_path(query).is_accepted;
-      ++verdict_counts[is_accepted ? 1 : 0];
-      for (const DevicePath& path : generator.get_paths()) {
-        query.device_path = &path;
-        ASSERT_TRUE(is_accepted || !policy->evaluate(query).is_accepted) << "seed=" << seed;
-      }
-    }
-  }
-  EXPECT_GT(std::ranges::min(verdict_counts), 1000);
-}
-
-TYPED_TEST(ClassifierTest, search_on_any_path_skips_device_drops_and_limits_device_jumps) {
-  const auto evaluate_rules = [](std::string_view verdict) {
-    std::string text =
-        "table inet firewall {\nchain other {\ntcp dport 1 drop\n}\nchain forward {\ntype filter "
-        "hook forward priority 0;\n";
-    for (int index = 0; index < 1000; ++index) {
-      text += fmt::format("iifname vlan{} {}\n", index, verdict);
-    }
-    return compile_policy(text + "tcp dport 2 drop\n}\n}\n")
-        ->evaluate_on_any_path(PolicyQuery<TypeParam>{.destination_port = 2, .protocol = 6});
-  };
-  EXPECT_FALSE(evaluate_rules("drop").is_accepted);
-  EXPECT_TRUE(evaluate_rules("goto other").is_accepted);
-}
-
 TYPED_TEST(ClassifierTest, invalid_match_decides_every_invalid_packet) {
   int policy_count = 0;
   for (std::uint64_t seed = 0; seed < 500; ++seed) {
