@@ -69,6 +69,7 @@ proto::Member encode_member(const Member& member) {
   message.set_failure_reason(member.failure_reason);
   message.set_is_drained_by_operator(member.is_drained_by_operator);
   message.set_replaces_lost_card(member.replaces_lost_card);
+  message.set_suspicion_cause(static_cast<std::uint32_t>(member.suspicion_cause));
   return message;
 }
 
@@ -78,6 +79,9 @@ Member decode_member(const proto::Member& message) {
   check_log_field(message.role() <= static_cast<std::uint32_t>(MemberRole::kController), "role");
   check_log_field(message.state() <= static_cast<std::uint32_t>(MemberState::kDead), "state");
   check_log_field(message.port() <= std::numeric_limits<std::uint16_t>::max(), "port");
+  check_log_field(
+      message.suspicion_cause() <= static_cast<std::uint32_t>(SuspicionCause::kSlowness),
+      "suspicion_cause");
   try {
     check_weight(message.weight());
   } catch (const std::invalid_argument& error) {
@@ -98,6 +102,7 @@ Member decode_member(const proto::Member& message) {
       .failure_reason = message.failure_reason(),
       .is_drained_by_operator = message.is_drained_by_operator(),
       .replaces_lost_card = message.replaces_lost_card(),
+      .suspicion_cause = static_cast<SuspicionCause>(message.suspicion_cause()),
   };
 }
 

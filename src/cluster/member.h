@@ -18,6 +18,17 @@ enum class MemberState : std::uint8_t {
   kDead,      ///< Confirmed dead. It stays listed at least while an assignment names it.
 };
 
+/// The rule that suspected a member. The values are stored in the log.
+enum class SuspicionCause : std::uint8_t {
+  kUnspecified,  ///< It is not suspected, or a release up to 0.3.0 wrote the entry.
+  kMissingHeartbeats,
+  kLeaderLoss,  ///< It is heard, but does not hear the leader.
+  kUnansweredProbe,
+  kFailedLink,
+  kSlowClientLink,
+  kSlowness,
+};
+
 /// Member::record_limit is this multiple of the mean at capacity. It covers the most that placement
 /// gives a card, and the rounding of that to whole partitions.
 inline constexpr double kRecordLimitHeadroom = kMaxHeldOverload + 0.01;
@@ -43,17 +54,21 @@ struct Member {
   /// The controller removes it once it is drained or dead and no assignment names it.
   bool is_leaving = false;
   RingVersion joined_version = 0;
-  /// Why it is suspected or dead.
+  /// Why it is suspected or dead. For display only.
   std::string failure_reason = {};
   /// `card drain` has named it since it was last active. A restart's drain does not count.
   bool is_drained_by_operator = false;
   /// It has replaced an incarnation whose exit no process saw, as after the loss of its host.
   bool replaces_lost_card = false;
+  SuspicionCause suspicion_cause = SuspicionCause::kUnspecified;
 
   /// An interface card inside a client.
   bool is_embedded() const { return is_embedded_card(card_id); }
   /// Neither dead nor suspected.
   bool is_reachable() const { return state != MemberState::kDead && !is_suspected; }
+  bool is_suspected_for(SuspicionCause cause) const {
+    return state != MemberState::kDead && is_suspected && suspicion_cause == cause;
+  }
   /// Reachable and not draining, so it can take more partitions or clients.
   bool is_available() const { return state == MemberState::kActive && !is_suspected; }
 

@@ -86,10 +86,11 @@ void FailureDetector::update_members(EntryBuilder& builder, TimePoint now) {
   verifier_.update_evidence(now);
   slow_card_monitor_.send_probes(now);
   add_deaths(builder);
-  for (auto& [node, reason] : find_suspicions(builder.get_members(), now)) {
+  for (auto& [node, suspicion] : find_suspicions(builder.get_members(), now)) {
     Member member = *builder.get_members().find_member(node);
     member.is_suspected = true;
-    member.failure_reason = std::move(reason);
+    member.suspicion_cause = suspicion.cause;
+    member.failure_reason = std::move(suspicion.reason);
     builder.update_member(std::move(member));
   }
   rejoin_policy_.add_rejoins(builder, now);
@@ -193,7 +194,9 @@ void FailureDetector::find_missing_heartbeats(const MemberTable& members, TimePo
         now - std::max({peers_.get_record(member.node_id).last_message_time,
                         histories_.at(member.node_id).first_seen_time, observation_time_});
     if (silence >= timeouts_.get_heartbeat_timeout()) {
-      suspicions[member.node_id] = fmt::format("no heartbeat for {} ms", to_milliseconds(silence));
+      suspicions[member.node_id] = {
+          SuspicionCause::kMissingHeartbeats,
+          fmt::format("no heartbeat for {} ms", to_milliseconds(silence))};
     }
   }
 }
@@ -219,8 +222,9 @@ void FailureDetector::find_one_way_members(const MemberTable& members, TimePoint
     }
     loss_time = std::max(loss_time.value_or(now), observation_time_);
     if (now - *loss_time >= timeouts_.get_heartbeat_timeout()) {
-      suspicions.emplace(member.node_id, fmt::format("it has not heard the leader for {} ms",
-                                                     to_milliseconds(now - *loss_time)));
+      suspicions.try_emplace(
+          member.node_id, SuspicionCause::kLeaderLoss,
+          fmt::format("it has not heard the leader for {} ms", to_milliseconds(now - *loss_time)));
     }
   }
 }

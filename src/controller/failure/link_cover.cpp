@@ -6,7 +6,6 @@
 #include <set>
 #include <tuple>
 
-#include "controller/failure/suspicions.h"
 #include "controller/placement/assignment_summary.h"
 
 namespace flowring {
@@ -44,7 +43,7 @@ std::set<std::string_view> list_hosts_with_link_suspects(const MemberTable& memb
   std::set<std::string_view> hosts;
   for (const Member& member : members.get_members()) {
     if (new_suspects.contains(member.node_id) ||
-        member.failure_reason.starts_with(kFailedLinkReasonPrefix)) {
+        member.is_suspected_for(SuspicionCause::kFailedLink)) {
       hosts.insert(member.address.host);
     }
   }

@@ -41,6 +41,7 @@ void RejoinPolicy::add_rejoins(EntryBuilder& builder, TimePoint now) {
     if (is_needed || (is_current && (is_displaced || has_backoff_elapsed(history, now)))) {
       Member rejoined_member = member;
       rejoined_member.is_suspected = false;
+      rejoined_member.suspicion_cause = SuspicionCause::kUnspecified;
       rejoined_member.failure_reason.clear();
       builder.update_member(std::move(rejoined_member));
     }
@@ -69,7 +70,7 @@ const RejoinPolicy::History& RejoinPolicy::track_suspicion(const Member& member,
 /// Returns whether `member` is out for slowness, and another part has since replaced it.
 bool RejoinPolicy::has_later_slow_part(const Member& member, const MemberTable& members) const {
   const auto is_later_part = [&](const Member& other) {
-    if (other.state == MemberState::kDead || !is_suspected_for_slowness(other) ||
+    if (!is_suspected_for_slowness(other) ||
         (other.address.host == member.address.host && is_host_a_part(state_, other.address.host))) {
       return false;
     }

@@ -237,16 +237,18 @@ void ReportVerifier::find_unanswered_probes(const MemberTable& members, TimePoin
     if (is_unanswered(peer) &&
         (now - probes_.at(peer).send_time >= state_.get_settings().suspicion_timeout ||
          !reports_many_hosts(reporter))) {
-      suspicions[peer] =
+      suspicions[peer] = {
+          SuspicionCause::kUnansweredProbe,
           fmt::format("{} reported it overdue by {} ms, and it did not answer a probe",
                       format_member_name(*members.find_member(reporter)),
-                      state_.get_settings().suspicion_timeout / std::chrono::milliseconds(1));
+                      state_.get_settings().suspicion_timeout / std::chrono::milliseconds(1))};
       find_silent_siblings(peer, members, suspicions);
     }
     if (is_unanswered(reporter)) {
-      suspicions[reporter] =
+      suspicions[reporter] = {
+          SuspicionCause::kUnansweredProbe,
           fmt::format("it reported {} overdue, but did not answer a probe itself",
-                      format_member_name(*members.find_member(peer)));
+                      format_member_name(*members.find_member(peer)))};
     }
   }
 }
@@ -266,7 +268,8 @@ void ReportVerifier::find_silent_siblings(NodeId node, const MemberTable& member
   }
   for (const NodeId sibling : siblings) {
     if (members.is_reachable(sibling)) {
-      suspicions.emplace(sibling, "no card of its host answered a probe");
+      suspicions.try_emplace(sibling, SuspicionCause::kUnansweredProbe,
+                             "no card of its host answered a probe");
     }
   }
 }
@@ -328,10 +331,11 @@ void ReportVerifier::find_failed_links(const MemberTable& members, TimePoint now
   for (const LinkSuspect& suspect :
        select_link_suspects(std::move(failed_links), members, state_.get_assignments())) {
     record_cut(suspect, now);
-    suspicions[suspect.node] =
-        fmt::format("{} its links to {} card(s), such as {}, are overdue", kFailedLinkReasonPrefix,
+    suspicions[suspect.node] = {
+        SuspicionCause::kFailedLink,
+        fmt::format("it answers probes, but its links to {} card(s), such as {}, are overdue",
                     suspect.unreachable_peers.size(),
-                    format_member_name(*members.find_member(suspect.unreachable_peers.front())));
+                    format_member_name(*members.find_member(suspect.unreachable_peers.front())))};
   }
 }
 

@@ -21,6 +21,12 @@ int count_majority(const ClusterState& state, MemberRole role, const Predicate& 
   return majority;
 }
 
+Suspicion make_slowness_suspicion(const ClusterState& state, const std::string& evidence) {
+  return {SuspicionCause::kSlowness,
+          fmt::format("packets kept waiting over {} ms for it, and {}",
+                      state.get_settings().slow_delay / std::chrono::milliseconds(1), evidence)};
+}
+
 bool holds_last_complete_copy(const ClusterState& state, const Suspicions& cards) {
   return std::ranges::any_of(state.get_assignments().get_runs(), [&](const AssignmentRun& run) {
     const auto has_copy = [&](bool is_in_part) {
@@ -60,12 +66,13 @@ Suspicions list_part(const ClusterState& state, const SlowCardMonitor& monitor,
   const bool is_host = is_host_a_part(state, slow_card.address.host);
   // The low rate of a card that is filling or draining says nothing about its host.
   const bool implicates_host = !is_below_share(state, slow_card);
-  Suspicions part{{slow_card.node_id, reason}};
+  Suspicions part{{slow_card.node_id, make_slowness_suspicion(state, reason)}};
   for (const Member& member : state.get_members()) {
     if (is_host && member.address.host == slow_card.address.host) {
       if (implicates_host && std::ranges::binary_search(backlogged_nodes, member.node_id)) {
         part.emplace(member.node_id,
-                     fmt::format("{} on its host is slow", format_member_name(slow_card)));
+                     make_slowness_suspicion(state, fmt::format("{} on its host is slow",
+                                                                format_member_name(slow_card))));
       }
     } else if (is_suspected_for_slowness(member) &&
                !monitor.displaces_card(slow_card.node_id, member.node_id, now)) {
@@ -81,20 +88,13 @@ Suspicions suspect_clients(const ClusterState& state, const std::vector<NodeId>&
   Suspicions suspicions;
   for (const NodeId client : clients) {
     if (state.is_reachable(client)) {
-      suspicions[client] =
+      suspicions[client] = {
+          SuspicionCause::kSlowClientLink,
           fmt::format("only clients of its host keep waiting for {}, which has idle time",
-                      format_member_name(*state.find_member(node)));
+                      format_member_name(*state.find_member(node)))};
     }
   }
   return suspicions;
-}
-
-Suspicions add_reason_prefix(const ClusterState& state, Suspicions part) {
-  for (auto& [card, reason] : part) {
-    reason = fmt::format("{} over {} ms for it, and {}", kSlownessReasonPrefix,
-                         state.get_settings().slow_delay / std::chrono::milliseconds(1), reason);
-  }
-  return part;
 }
 
 }  // namespace
@@ -135,7 +135,7 @@ Suspicions select_slow_part(const ClusterState& state, const SlowCardMonitor& mo
                             now) ||
          count_majority(state, MemberRole::kInterfaceCard, is_backlogged) > 0);
     if (!part.empty() && !is_overload && !holds_last_complete_copy(state, part)) {
-      return add_reason_prefix(state, std::move(part));
+      return part;
     }
   }
   return {};
@@ -154,12 +154,12 @@ Suspicions select_slow_path_end(const ClusterState& state, const SlowCardMonitor
       if (card.address.host != host) {
         is_allowed = is_allowed && !is_suspected_for_slowness(card);
       } else if (card.role == MemberRole::kServiceCard && card.is_reachable()) {
-        part[card.node_id] =
-            fmt::format("writes wait only on the path between its host and {}", peer_host);
+        part[card.node_id] = make_slowness_suspicion(
+            state, fmt::format("writes wait only on the path between its host and {}", peer_host));
       }
     }
     if (is_allowed && !holds_last_complete_copy(state, part)) {
-      return add_reason_prefix(state, std::move(part));
+      return part;
     }
   }
   return {};

@@ -7,20 +7,19 @@
 
 namespace flowring {
 
-/// The reason for each member.
-using Suspicions = std::map<NodeId, std::string>;
+struct Suspicion {
+  SuspicionCause cause = SuspicionCause::kUnspecified;
+  /// Becomes Member::failure_reason.
+  std::string reason;
+};
+
+using Suspicions = std::map<NodeId, Suspicion>;
 
 /// A back-off ends when the card stays unsuspected for this multiple of the initial one.
 inline constexpr int kBackoffResetFactor = 20;
 
-/// Starts the Member::failure_reason of a card that was failed over for slowness.
-inline constexpr std::string_view kSlownessReasonPrefix = "packets kept waiting";
-
-/// Starts that of a card at one end of a failed link.
-inline constexpr std::string_view kFailedLinkReasonPrefix = "it answers probes, but";
-
 inline bool is_suspected_for_slowness(const Member& member) {
-  return member.failure_reason.starts_with(kSlownessReasonPrefix);
+  return member.is_suspected_for(SuspicionCause::kSlowness);
 }
 
 }  // namespace flowring

@@ -2,8 +2,6 @@
 
 #include <gmock/gmock.h>
 
-#include "controller/failure/suspicions.h"
-
 namespace flowring {
 namespace {
 
@@ -49,7 +47,7 @@ class LinkCoverTest : public testing::Test {
     for (const LinkSuspect& suspect : select_link_suspects(links, members_, assignments_)) {
       Member member = *members_.find_member(suspect.node);
       member.is_suspected = true;
-      member.failure_reason = kFailedLinkReasonPrefix;
+      member.suspicion_cause = SuspicionCause::kFailedLink;
       members_.update_member(member);
       nodes.push_back(suspect.node);
     }
