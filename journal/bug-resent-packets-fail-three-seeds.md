@@ -1,4 +1,4 @@
-# Re-sent packets fail three of 100,000 seeds (open)
+# Re-sent packets fail three of 100,000 seeds
 
 **Found by** `simulator --seed 52000000 --count 100000` at 7d5ab2c.
 
@@ -8,6 +8,25 @@
 | 52049986 | A re-sent lookup of a TCP flow gets `established`, which no permitted order gives it |
 | 52053979 | A re-sent datagram gets `timeout` after 19 ms, in a run that allows none |
 
-**Cause.** Not analysed, and no fix was tried. It is not excluded that the checker is wrong.
+The checker was right in all three.
 
-**Test.** `resent_packets_of_rare_schedules_keep_their_verdicts` is expected to fail.
+## Seeds 52043808 and 52049986
+
+**Cause.** A write of rule 9 gives an incomplete replica an entry without the results of its earlier writes. That replica became the owner, and the
+merge of an *older* retired copy completed it. Its log lacked the results, but reported no gap. A datagram that had been `new` was decided anew as
+`established`. In the second seed a SYN acted twice, and the checker blamed a lookup.
+
+**Fix.** A merge is a gap in the result log, and brings no results. That replaces the results of retired copies, their indeterminate form, the results of
+writes that changed nothing, and the hold of re-sent control packets at an incomplete owner.
+
+**Rejected.** Marking only the entries that arrived without results would be a further special case of the kind that had caused this one.
+
+**Cost.** A control packet that is re-sent across a merge gets `timeout`. A merge takes a second failure, so no promise changes. Four scenarios that
+expected a verdict there now expect `timeout`, or send their packet after the recovery.
+
+**Tests.** `seeds_that_once_failed_pass`, whose schedules can change with the code, and `packet_that_is_resent_after_a_merge_times_out_without_an_effect`.
+The mutation `merge_gap` removes the rule.
+
+## Seed 52053979
+
+Open. `resent_packets_of_rare_schedules_keep_their_verdicts` is expected to fail.

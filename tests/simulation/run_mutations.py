@@ -50,6 +50,9 @@ MUTATIONS = {
         "if (item.header.type != ItemType::kMergeEntry) { if (!slot.is_empty()) {"),
     "rule_6_tombstone": Edit(
         "service/datapath/request_executor.cpp", "!has_entry && request.is_resent()", "false"),
+    "merge_gap": Edit(
+        "service/replication/stream_receiver.cpp",
+        "ResultLog::add_gap(partition.get_results(), 0, now_ms);", "(void)now_ms;"),
     "write_term_check": Edit(
         "service/replication/stream_receiver.cpp", "item.term == partition.get_term()", "true"),
     "request_term_check": Edit(

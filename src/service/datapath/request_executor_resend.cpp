@@ -18,13 +18,8 @@ template <typename Address>
   EarlierAttempts attempts = store_.get_result_log().find_attempts(
       partition.get_results(), get_flow_tag(request.id), origin.packet_number,
       now_ms - origin.first_send_ms, now_ms);
-  // A merge can still bring the result. Later payloads and lookups would overtake one that waited.
-  if (!attempts.verdict && !partition.is_complete() && !is_payload_kind(request.get_kind()) &&
-      !is_lookup(request.get_kind())) {
-    return hold_request(staged, HoldState::kAwaitingEntry);
-  }
   // A write of rule 9 brings an entry without the results of its earlier writes.
-  attempts.may_lack_results |= !partition.is_complete();
+  attempts.is_indeterminate |= !partition.is_complete();
   const DevicePathIds path_ids{origin.device_path_id, get_record_path_id(staged)};
   revise_decision(request, attempts, slot.value, policy_.get_rules(), now_ms, path_ids,
                   staged.decision);

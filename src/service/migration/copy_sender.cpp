@@ -137,10 +137,9 @@ std::uint32_t CopySender::send_entries(CopyRequest& request, const PartitionCopy
   std::uint32_t entry_count = 0;
   if (request.cursor.is_at_start()) {
     request.start_time = now;
-    const bool is_merge = type == ItemType::kMergeEntry;
-    entry_count = send_results(
-        peer, copy, make_header(is_merge ? ItemType::kMergeResults : ItemType::kBackfillResults, 0),
-        now);
+    if (type != ItemType::kMergeEntry) {
+      entry_count = send_results(peer, copy, make_header(ItemType::kBackfillResults, 0), now);
+    }
     if (copy.get_entry_count() != 0) {
       peers_.send_item(peer, make_header(ItemType::kReserveIpv4, copy.tables[0].get_entry_count()));
       peers_.send_item(peer, make_header(ItemType::kReserveIpv6, copy.tables[1].get_entry_count()));

@@ -3,15 +3,14 @@
 #include <algorithm>
 #include <array>
 #include <cstdint>
-#include <memory>
 #include <vector>
 
 #include <boost/container/static_vector.hpp>
 
 #include "base/clock.h"
 #include "cluster/assignment.h"
+#include "conntrack/result_log.h"
 #include "service/partition/expiry_history.h"
-#include "service/partition/merged_results.h"
 #include "service/replication/peer_table.h"
 #include "table/record_table.h"
 
@@ -149,12 +148,6 @@ class alignas(kCacheLineSize) Partition {
 
   ExpiryHistory& get_expiry_history() { return expiry_history_; }
   ResultChain& get_results() { return copy_.results; }
-  MergedResults& get_merged_results() {
-    if (merged_results_ == nullptr) {
-      merged_results_ = std::make_unique<MergedResults>();
-    }
-    return *merged_results_;
-  }
 
   /// Calls `visit(const RemoteCopy&)` for each. The usual single copy needs no loop.
   template <typename Visitor>
@@ -317,7 +310,6 @@ class alignas(kCacheLineSize) Partition {
   RemoteCopies remote_copies_;
   /// Rule 10: the retired copies merged so far.
   std::vector<Copy> merged_sources_;
-  std::unique_ptr<MergedResults> merged_results_;
   TimePoint term_start_time_;
   ExpiryHistory expiry_history_;
   EntryCursor promotion_cursor_{EntryCursor::kEndPosition};

@@ -60,7 +60,6 @@ enum class ItemType : std::uint8_t {
 
   // An ItemHeader, and `argument` times a LoggedResult. They precede the copy's entries (rule 18).
   kBackfillResults,
-  kMergeResults,
 
   // An ItemHeader alone.
   kResultGap,    ///< The copy lacks results that are `argument` milliseconds old, or older.

@@ -35,15 +35,13 @@ class StreamReceiver {
  private:
   Partition* find_addressed_partition(const ItemHeader& item) const;
   bool is_current_write(const Partition& partition, const ItemHeader& item) const;
-  void apply_entry(NodeId sender, const EntryItem& item, std::uint32_t now_ms);
+  void apply_entry(const EntryItem& item, std::uint32_t now_ms);
   Slot& find_slot(const EntryItem& item) const;
   Slot& prepare_entry(Partition& partition, Slot& slot, const EntryItem& item);
   Slot& store_record(Partition& partition, Slot& slot, const EntryItem& item, std::uint32_t now_ms);
   Slot* store_tombstone(Partition& partition, Slot& slot, const EntryItem& item);
-  void merge_entry(NodeId source, Partition& partition, const EntryItem& item,
-                   std::uint32_t now_ms);
-  void store_results(NodeId sender, Partition& partition, const ItemHeader& item,
-                     std::uint32_t now_ms);
+  void merge_entry(Partition& partition, const EntryItem& item, std::uint32_t now_ms);
+  void store_results(Partition& partition, const ItemHeader& item, std::uint32_t now_ms);
   void apply_item(ServicePeer& peer, const ItemHeader& item, TimePoint now);
   void finish_merge(Partition& partition, const Copy& source, RingVersion source_covers_from,
                     std::uint32_t now_ms);

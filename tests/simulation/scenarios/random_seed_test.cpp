@@ -55,14 +55,15 @@ TEST(RandomSeedTest, fixed_seeds_pass_with_embedded_clients) {
 
 // See journal/bug-three-seeds-give-a-wrong-udp-verdict.md.
 TEST(RandomSeedTest, seeds_that_once_failed_pass) {
-  for (const std::uint64_t seed : {9004298, 31006397, 31008992, 31010957, 41010108}) {
+  for (const std::uint64_t seed :
+       {9004298, 31006397, 31008992, 31010957, 41010108, 52043808, 52049986}) {
     EXPECT_THAT(run_seeds({.first_seed = seed}).failures, testing::IsEmpty());
   }
 }
 
 // See journal/bug-resent-packets-fail-three-seeds.md. A change of the schedule can hide a case.
 TEST(RandomSeedTest, resent_packets_of_rare_schedules_keep_their_verdicts) {
-  for (const std::uint64_t seed : {52043808, 52049986, 52053979}) {
+  for (const std::uint64_t seed : {52053979}) {
     const SeedResults results = run_seeds({.first_seed = seed});
     EXPECT_THAT(results.failures,
                 testing::Each(testing::Pair(seed, testing::HasSubstr("re-sent"))));
