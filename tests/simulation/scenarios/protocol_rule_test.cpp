@@ -89,8 +89,8 @@ TEST_F(ProtocolRuleTest, rule_5_repair_of_the_replica_releases_no_verdict) {
   a_.crash_process(false);
   commit_repair(a_, d_);
   cluster_.injector.send_log(interface_);
-  EXPECT_EQ(wait_for_verdict(syn), kAcceptNew);
-  EXPECT_EQ(decide_packet(kSynAck), kAcceptEstablished);
+  EXPECT_EQ(wait_for_verdict(syn), kTimeout);  // Rule 18: C is completed by a merge.
+  EXPECT_EQ(decide_packet(kLookup), kDropUnknown);
 }
 
 TEST_F(ProtocolRuleTest, rule_6_incomplete_owner_reports_nothing_as_unknown) {
@@ -115,7 +115,7 @@ TEST_F(ProtocolRuleTest, rule_6_resent_miss_overrides_its_first_attempt) {
   EXPECT_TRUE(stays_pending(syn_ack));
   b_.crash_process(false);
   commit_repair(b_, d_);
-  EXPECT_EQ(wait_for_verdict(syn_ack), kDropUnknown);
+  EXPECT_EQ(wait_for_verdict(syn_ack), kTimeout);  // Rule 18: C is completed by a merge.
   EXPECT_EQ(decide_packet(kLookup), kDropUnknown);
 }
 

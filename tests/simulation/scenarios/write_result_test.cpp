@@ -112,12 +112,12 @@ TEST_F(WriteResultTest, result_follows_a_move) {
   expect_open_successor();
 }
 
-TEST_F(WriteResultTest, result_follows_a_merge) {
+TEST_F(WriteResultTest, packet_that_is_resent_after_a_merge_times_out_without_an_effect) {
   lose_reset_before_the_next_syn();
   cut_data(b_, c_);
   commit_repair(a_, c_);
   crash_and_repair(b_, d_);
-  EXPECT_EQ(resend_packet(), kAcceptEstablished);
+  EXPECT_EQ(resend_packet(), kTimeout);
   expect_open_successor();
 }
 
