@@ -61,7 +61,8 @@ void measure_decide_packet(benchmark::State& state) {
                                        {kData, false}}) {
     const auto flags = static_cast<std::uint8_t>(
         static_cast<int>(kind) | (is_reply ? FlowKey<Ipv4Address>::kReversedFlag : 0));
-    requests.push_back({{{100, 64, 0, 1}, {203, 0, 113, 1}, 40000, 443, 0, 6, flags}, {}, 1});
+    requests.push_back(
+        {{{100, 64, 0, 1}, {203, 0, 113, 1}, 40000, 443, 0, 6, flags}, {}, 1, false});
   }
   std::array<RecordValue, 256> values{};
   std::array<std::size_t, 256> step_indexes{};

@@ -58,6 +58,10 @@ enum class PacketKind : std::uint8_t {
   kDeleteFragmentRecord,  ///< Deletes that verdict. `drop` means that there was none.
 };
 
+/// A bit that may be added to the `kind` of an IPv6 packet: an authentication header (AH) precedes
+/// `protocol`. The packet is tracked by `protocol`, but rules see protocol 51 and no ports.
+inline constexpr std::uint8_t kAuthenticationHeaderFlag = 0x80;
+
 /// The fields of one packet that decide its verdict.
 ///
 /// ICMP uses the ports as follows. kIcmpRequest: `source_port` is the identifier and

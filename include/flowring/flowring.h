@@ -29,7 +29,9 @@ enum flowring_packet_kind {
   FLOWRING_TCP_RST,
   FLOWRING_TCP_RST_ACK,
   /* An RST whose sequence number is the highest segment end that its sender has sent. */
-  FLOWRING_TCP_RST_AT_SEGMENT_END = 29
+  FLOWRING_TCP_RST_AT_SEGMENT_END = 29,
+  /* Added to the kind of an IPv6 packet whose protocol follows an authentication header. */
+  FLOWRING_AUTHENTICATION_HEADER_FLAG = 0x80
 };
 
 /* LINKTYPE_ numbers of the pcap format. */

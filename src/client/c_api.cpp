@@ -27,6 +27,7 @@ static_assert(offsetof(flowring_result, verdict) == offsetof(PacketResult, verdi
 static_assert(FLOWRING_SKIP == static_cast<int>(Action::kSkip));
 static_assert(FLOWRING_TCP_RST_ACK == static_cast<int>(PacketKind::kTcpRstAck));
 static_assert(FLOWRING_TCP_RST_AT_SEGMENT_END == static_cast<int>(PacketKind::kTcpRstAtSegmentEnd));
+static_assert(FLOWRING_AUTHENTICATION_HEADER_FLAG == kAuthenticationHeaderFlag);
 static_assert(FLOWRING_CHECKSUM_VERIFY_ALL == static_cast<int>(ChecksumMode::kVerifyAll));
 
 std::string& get_last_error() {

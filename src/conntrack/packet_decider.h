@@ -62,6 +62,7 @@ class PacketDecider {
                 DevicePathId path_id, Decision& decision, std::uint32_t wait_ms = 0)
       : key_(request.key),
         event_{request.get_kind(), request.is_reversed(), request.is_resent(), request.sequence},
+        is_authenticated_(kIsIpv6<Address> && request.is_authenticated),
         rules_(rules),
         now_ms_(now_ms),
         submission_ms_(now_ms - wait_ms),
@@ -144,11 +145,16 @@ class PacketDecider {
     return is_usable;
   }
 
+  std::uint8_t get_authenticated_flag() const {
+    return is_authenticated_ ? RecordValue::kAuthenticatedFlag : 0;
+  }
+
   void create_record(const RecordValue* existing, RecordState state, std::uint8_t shared_flags) {
     const std::uint8_t dirty_flag =
         existing != nullptr ? existing->local_flags & RecordValue::kDirtyFlag : 0;
     decision_.value =
         RecordValue{{0, 0}, now_ms_, state, 0, shared_flags, dirty_flag, rules_.policy_generation};
+    decision_.value.extra_flags = get_authenticated_flag();
     decision_.change = existing != nullptr ? RecordChange::kWrite : RecordChange::kCreate;
     decision_.device_path_id = path_id_;
     decision_.is_new_record = true;
@@ -171,8 +177,9 @@ class PacketDecider {
     if (state == TrackingState::kInvalid && rules_.policy->get_invalid_match()) {
       return *rules_.policy->get_invalid_match();
     }
-    return rules_.policy->evaluate(
-        make_query(key_, event_.is_reversed, rules_.get_device_path(path_id_), state, event_.kind));
+    return rules_.policy->evaluate(make_query(key_, event_.is_reversed,
+                                              rules_.get_device_path(path_id_), state, event_.kind,
+                                              is_authenticated_));
   }
 
   /// Sets the verdict of the packet as one whose `ct state` is `state`. Returns true on accept.
@@ -211,8 +218,10 @@ class PacketDecider {
            apply_tcp_packet(value, event_) <= TransitionResult::kIgnored;
   }
 
-  bool has_opener_devices() const {
+  /// Returns true if rules see the packet as they saw the one that opened the connection.
+  bool matches_opener() const {
     return path_id_ == decision_.device_path_id &&
+           is_authenticated_ == decision_.value.is_authenticated() &&
            event_.is_reversed == decision_.value.is_opener_reversed();
   }
 
@@ -221,7 +230,7 @@ class PacketDecider {
   /// finishes_restart() and confirms_successor().
   bool admit_successor() {
     const RecordValue& value = decision_.value;
-    if (has_opener_devices()) {
+    if (matches_opener()) {
       return true;
     }
     if (!apply_policy(TrackingState::kNew, Reason::kNew)) {
@@ -268,6 +277,8 @@ class PacketDecider {
         event_.is_reversed != decision_.value.is_opener_reversed()) {
       decision_.value.local_flags ^= sctp_flags::kOpenedByReplySide;
     }
+    decision_.value.extra_flags &= ~RecordValue::kAuthenticatedFlag;
+    decision_.value.extra_flags |= get_authenticated_flag();
     decision_.value.policy_generation = rules_.policy_generation;
     decision_.device_path_id = path_id_;
     decision_.change = RecordChange::kWrite;
@@ -285,7 +296,7 @@ class PacketDecider {
       if (may_have_successor && is_reply && event_.kind == PacketKind::kTcpSynAck) [[unlikely]] {
         decision_.value.shared_flags |= tcp_flags::kLastWasIgnoredSyn;
       }
-      if (finishes_restart(is_reply) && path_id_ != decision_.device_path_id &&
+      if (finishes_restart(is_reply) && !matches_opener() &&
           find_rule(TrackingState::kNew).is_accepted) [[unlikely]] {
         store_devices();
       }
@@ -295,7 +306,7 @@ class PacketDecider {
           !apply_policy(TrackingState::kNew, Reason::kNew)) {
         return true;
       }
-      if (confirms_successor(is_reply) && !has_opener_devices() &&
+      if (confirms_successor(is_reply) && !matches_opener() &&
           find_rule(TrackingState::kNew).is_accepted) [[unlikely]] {
         store_devices();
       }
@@ -363,7 +374,7 @@ class PacketDecider {
             : value.state == RecordState::kEstablished &&
                   (value.shared_flags & (tcp_flags::kLastWasIgnoredSyn | tcp_flags::kRestarted)) ==
                       0;
-    return is_stable && reaches_established_rule(*rules_.policy, key_);
+    return is_stable && !value.is_authenticated() && reaches_established_rule(*rules_.policy, key_);
   }
 
   // Defined in packet_decider_load.cpp.
@@ -386,6 +397,7 @@ class PacketDecider {
 
   const FlowKey<Address>& key_;
   const PacketEvent event_;
+  const bool is_authenticated_;
   const TrackerRules& rules_;
   const std::uint32_t now_ms_;
   const std::uint32_t submission_ms_;

@@ -80,6 +80,10 @@ struct RecordValue {
   /// fragment has this bit.
   static constexpr std::uint8_t kExactAgeFlag = 0x80;
 
+  /// Bits of `extra_flags`.
+  /// kAuthenticatedFlag: the packet that opened the connection had an IPv6 authentication header.
+  static constexpr std::uint8_t kAuthenticatedFlag = 0x01;
+
   /// The idle time at which a record with a deadline expires. It exceeds every idle timeout.
   static constexpr std::uint32_t kDeadlineIdleMs = 1U << 31U;
 
@@ -92,8 +96,8 @@ struct RecordValue {
   std::array<std::uint32_t, 2> max_ack;
   /// to_tick_ms() of the last packet. Between cards it travels as an idle age.
   std::uint32_t last_seen_ms;
-  RecordState state : 5;  ///< Replicated.
-  std::uint8_t reserved : 3;
+  RecordState state : 5;           ///< Replicated.
+  std::uint8_t extra_flags : 3;    ///< Replicated.
   std::uint8_t shared_flags;       ///< Replicated.
   std::uint8_t local_flags;        ///< See kCarriedFlags.
   std::uint8_t policy_generation;  ///< Of this card. 0 means that no policy was evaluated.
@@ -106,6 +110,7 @@ struct RecordValue {
     return is_origin_reversed() !=
            (is_sctp_state(state) && (local_flags & sctp_flags::kOpenedByReplySide) != 0);
   }
+  bool is_authenticated() const { return (extra_flags & kAuthenticatedFlag) != 0; }
   bool is_listed() const { return (local_flags & kListedFlag) != 0; }
   /// No packet restarts the timer of a fragment record, so it needs no kExactAgeFlag.
   bool has_exact_age() const {

@@ -11,11 +11,21 @@ namespace flowring {
 template <typename Address>
 PolicyQuery<Address> make_query(const FlowKey<Address>& key, bool is_reversed,
                                 const DevicePath& path, TrackingState state,
-                                PacketKind kind = PacketKind::kData) {
+                                PacketKind kind = PacketKind::kData,
+                                bool is_authenticated = false) {
   // The direction is unpredictable, so it selects by index and not by branch.
   const std::array addresses = {&key.low_address, &key.high_address};
   const std::array ports = {key.low_port, key.high_port};
   const auto source_index = static_cast<std::size_t>(is_reversed);
+  if (kIsIpv6<Address> && is_authenticated) [[unlikely]] {
+    // As in nftables, rules see nothing behind an authentication header.
+    return {.source_address = *addresses[source_index],
+            .destination_address = *addresses[1 - source_index],
+            .zone = key.zone,
+            .protocol = ip_protocol::kAuthentication,
+            .state = state,
+            .device_path = &path};
+  }
   const std::uint16_t destination_port = ports[1 - source_index];
   const std::uint16_t icmp_port =
       kind == PacketKind::kIcmpReply ? get_icmp_reply_port(ports[source_index]) : destination_port;
@@ -38,11 +48,12 @@ PolicyMatch find_opening_match(const Policy& policy, const FlowKey<Address>& key
                                const RecordValue& value, DevicePathId path_id,
                                const TrackerRules& rules) {
   return policy.evaluate(make_query(key, value.is_opener_reversed(), rules.get_device_path(path_id),
-                                    TrackingState::kNew));
+                                    TrackingState::kNew, PacketKind::kData,
+                                    value.is_authenticated()));
 }
 
 /// Returns true if the established rule decides the established packets of both directions,
-/// whatever their devices.
+/// whatever their devices. A packet with an authentication header never takes the steady path.
 template <typename Address>
 bool reaches_established_rule(const Policy& policy, const FlowKey<Address>& key) {
   const auto reaches_rule = [&](bool is_reversed) {

@@ -98,9 +98,8 @@ template <std::size_t... Indexes, typename Address>
 /// Two hosts that query each other have one key if each identifier equals the other query's
 /// make_icmp_port(). For the query of the high endpoint, kReversedFlag then is part of the id.
 template <typename Address>
-[[gnu::noinline]] void separate_opposite_queries(const Aes128& cipher,
-                                                 const Descriptor<Address>& descriptor,
-                                                 StoredRequest<Address>& request) {
+void separate_opposite_queries(const Aes128& cipher, const Descriptor<Address>& descriptor,
+                               StoredRequest<Address>& request) {
   using enum PacketKind;
   const auto kind = static_cast<PacketKind>(request.flags & FlowKey<Address>::kKindMask);
   const bool has_query_tuple = kind == kIcmpRequest || kind == kIcmpReply ||
@@ -120,6 +119,29 @@ template <typename Address>
   }
 }
 
+/// Returns true for ICMP, and for IPv6 with kAuthenticationHeaderFlag. It takes one comparison.
+template <typename Address>
+bool needs_adjustment(const Descriptor<Address>& descriptor) {
+  if constexpr (kIsIpv6<Address>) {
+    static_assert(offsetof(Ipv6Descriptor, kind) == offsetof(Ipv6Descriptor, protocol) + 1 &&
+                  kAuthenticationHeaderFlag == 0x80);
+    const auto fields = load_value<std::uint16_t>(&descriptor, offsetof(Ipv6Descriptor, protocol));
+    return static_cast<std::int16_t>((fields & 0x80FFU) ^ ip_protocol::kIcmpv6) <= 0;
+  }
+  return descriptor.protocol == ip_protocol::kIcmp;
+}
+
+template <typename Address>
+[[gnu::noinline]] void adjust_request(const Aes128& cipher, const Descriptor<Address>& descriptor,
+                                      StoredRequest<Address>& request) {
+  if (descriptor.protocol == ip_protocol::kIcmpOf<Address>) {
+    separate_opposite_queries(cipher, descriptor, request);
+  }
+  if (kIsIpv6<Address> && has_authentication_header(descriptor)) {
+    request.format |= request_format::kAuthenticated | request_format::kFull;
+  }
+}
+
 }  // namespace
 
 FlowHasher::FlowHasher(const HashKey& key)
@@ -136,9 +158,11 @@ void FlowHasher::make_requests(std::span<const Descriptor<Address>> descriptors,
   for (; index < descriptors.size(); ++index) {
     convert_descriptors<0>(cipher, &descriptors[index], output + index);
   }
-  for (index = 0; index < descriptors.size(); ++index) {
-    if (descriptors[index].protocol == ip_protocol::kIcmpOf<Address>) [[unlikely]] {
-      separate_opposite_queries(cipher, descriptors[index], output[index]);
+  const std::size_t descriptor_count = descriptors.size();
+#pragma GCC unroll 8
+  for (index = 0; index < descriptor_count; ++index) {
+    if (needs_adjustment(descriptors[index])) [[unlikely]] {
+      adjust_request(cipher, descriptors[index], output[index]);
     }
   }
 }

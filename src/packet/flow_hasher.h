@@ -44,7 +44,7 @@ class FlowHasher {
     }
     FlowKey<Address> key = restore_key<Address>(stored.id, remainder);
     key.flags = stored.flags;
-    return {key, stored.id, stored.sequence};
+    return {key, stored.id, stored.sequence, (stored.format & request_format::kAuthenticated) != 0};
   }
 
   /// Returns the key of `id`, without per-packet flags. Only IPv6 reads `*remainder`.

@@ -73,6 +73,8 @@ struct Request {
   FlowKey<Address> key;
   FlowId id;
   std::uint32_t sequence;
+  /// See kAuthenticationHeaderFlag.
+  bool is_authenticated;
 
   PacketKind get_kind() const {
     return static_cast<PacketKind>(key.flags & FlowKey<Address>::kKindMask);

@@ -27,6 +27,7 @@ struct IpHeader {
   bool has_zero_length_field = false;  ///< `total_length` is then that of the frame.
   /// An IPv6 routing header holds the final destination, which the transport checksum covers.
   bool has_remaining_route = false;
+  bool has_authentication_header = false;  ///< Only IPv6 skips it to reach `protocol`.
   std::uint8_t protocol = 0;
   std::uint8_t hop_limit = 0;
 };
@@ -101,6 +102,7 @@ inline IpHeader<Ipv6Address> read_ip_header(PacketView packet) {
     }
     header.has_remaining_route |=
         header.protocol == ip_protocol::kRouting && extension.read_uint8(3) != 0;
+    header.has_authentication_header |= header.protocol == ip_protocol::kAuthentication;
     header.protocol = extension.read_uint8(0);
     header.header_length += extension_length;
   }

@@ -6,6 +6,30 @@
 
 namespace flowring {
 
+/// Returns `descriptor.kind` without kAuthenticationHeaderFlag.
+template <typename Address>
+constexpr PacketKind get_kind(const Descriptor<Address>& descriptor) {
+  return static_cast<PacketKind>(static_cast<unsigned>(descriptor.kind) &
+                                 ~unsigned{kAuthenticationHeaderFlag});
+}
+
+template <typename Address>
+constexpr bool has_authentication_header(const Descriptor<Address>& descriptor) {
+  return get_kind(descriptor) != descriptor.kind;
+}
+
+template <typename Address>
+constexpr void set_kind(Descriptor<Address>& descriptor, PacketKind kind, bool is_authenticated) {
+  descriptor.kind = static_cast<PacketKind>(static_cast<unsigned>(kind) |
+                                            (is_authenticated ? kAuthenticationHeaderFlag : 0U));
+}
+
+/// Keeps kAuthenticationHeaderFlag.
+template <typename Address>
+constexpr void set_kind(Descriptor<Address>& descriptor, PacketKind kind) {
+  set_kind(descriptor, kind, has_authentication_header(descriptor));
+}
+
 /// Returns true for a packet that only carries data.
 constexpr bool is_payload_kind(PacketKind kind) {
   return kind == PacketKind::kData || kind == PacketKind::kSctpPayload;

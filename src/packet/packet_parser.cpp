@@ -110,7 +110,7 @@ PacketSteps<Address> make_error_steps(Descriptor<Address> error, PacketView quot
   // would carry a payload to any host.
   if (!ports || header.fragment_offset != 0 || header.source_address != error.destination_address ||
       std::max(header.header_length, header.kFixedLength) > quoted_packet.get_captured_length()) {
-    error.kind = PacketKind::kInvalid;
+    set_kind(error, PacketKind::kInvalid);
     return PacketSteps<Address>(error);
   }
   const bool is_icmp_reply = segment.protocol == ip_protocol::kIcmpOf<Address> &&
@@ -188,6 +188,7 @@ template <typename Address>
   if (header.protocol == ip_protocol::kTcp && frame.segment_ends != nullptr) {
     frame.segment_ends->apply_segment(segment.bytes, descriptor);
   }
+  set_kind(descriptor, descriptor.kind, header.has_authentication_header);
   PacketSteps<Address> steps(descriptor);
   if (transport.kind == PacketKind::kRelated) {
     steps = make_error_steps(descriptor, segment.bytes.get_suffix(is_redirect ? kRedirectQuoteOffset

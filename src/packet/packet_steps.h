@@ -71,8 +71,8 @@ class PacketSteps {
     }
     ++step_index_;
     if (action != Action::kAccept) {
-      get_descriptor().kind =
-          get_reason(verdict) == Reason::kInvalid ? PacketKind::kInvalid : PacketKind::kUnrelated;
+      set_kind(get_descriptor(), get_reason(verdict) == Reason::kInvalid ? PacketKind::kInvalid
+                                                                         : PacketKind::kUnrelated);
     }
     return std::nullopt;
   }

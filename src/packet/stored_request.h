@@ -14,6 +14,8 @@ inline constexpr std::uint8_t kFull = 2;
 inline constexpr std::uint8_t kHasSequence = 4;
 /// With kFull: the request would be short, but its link has an Expansion for it.
 inline constexpr std::uint8_t kExpanded = 8;
+/// With kFull: an IPv6 packet with kAuthenticationHeaderFlag.
+inline constexpr std::uint8_t kAuthenticated = 16;
 inline constexpr std::uint8_t kReversed = FlowKey<Ipv4Address>::kReversedFlag;
 }  // namespace request_format
 

@@ -41,10 +41,10 @@ TransportHeader parse_transport_header(const TransportSegment& segment);
 template <typename Address>
 void invalidate_descriptor(Descriptor<Address>& descriptor) {
   if (descriptor.protocol == ip_protocol::kIcmpOf<Address> &&
-      descriptor.kind == PacketKind::kIcmpReply) {
+      get_kind(descriptor) == PacketKind::kIcmpReply) {
     descriptor.destination_port = get_icmp_reply_port(std::exchange(descriptor.source_port, 0));
   }
-  descriptor.kind = PacketKind::kInvalid;
+  set_kind(descriptor, PacketKind::kInvalid);
 }
 
 /// Returns true if `port` is the make_icmp_port() of a request.

@@ -2,6 +2,7 @@
 
 #include <cstring>
 
+#include "packet/packet_kind.h"
 #include "steering/packet_router.h"
 
 namespace flowring {
@@ -16,9 +17,10 @@ void restore_descriptor(const FlowHasher& hasher, const std::byte* source, std::
     std::swap(key.low_address, key.high_address);
     std::swap(key.low_port, key.high_port);
   }
-  const Descriptor<Address> descriptor{key.low_address,    key.high_address, key.low_port,
-                                       key.high_port,      key.zone,         key.protocol,
-                                       request.get_kind(), request.sequence, 0};
+  Descriptor<Address> descriptor{key.low_address,    key.high_address, key.low_port,
+                                 key.high_port,      key.zone,         key.protocol,
+                                 request.get_kind(), request.sequence, 0};
+  set_kind(descriptor, descriptor.kind, request.is_authenticated);
   std::memcpy(target, &descriptor, sizeof descriptor);
 }
 

@@ -28,6 +28,8 @@ struct Lookup {
   bool is_authorized;
   /// `slot` was empty at the end of the probe.
   bool is_miss = false;
+  /// See request_format::kAuthenticated.
+  bool is_authenticated = false;
 
   bool is_reversed() const { return (flags & request_format::kReversed) != 0; }
   bool is_resent() const { return (flags & FlowKey<Ipv4Address>::kResentFlag) != 0; }
@@ -138,7 +140,8 @@ class LookupBatch {
             static_cast<std::uint8_t>(short_flags ^ (short_flags ^ id_bytes[offset]) * is_full),
             (request.format & kIpv6) != 0,
             !request.is_unauthorized,
-            slot->is_empty()};
+            slot->is_empty(),
+            (request.format & kAuthenticated) != 0};
   }
 
   [[gnu::noinline, gnu::flatten]] void collect_unanswered_lookups() {

@@ -5,7 +5,7 @@ import struct
 from typing import NamedTuple
 
 FIN, SYN, RST, PSH, ACK = 0x01, 0x02, 0x04, 0x08, 0x10
-TCP, UDP = 6, 17
+TCP, UDP, AH = 6, 17, 51
 # By protocol.
 CHECKSUM_OFFSETS = {TCP: 16, UDP: 6, 1: 2, 58: 2}
 
@@ -82,6 +82,13 @@ def insert_checksum(data, offset, pseudo_header=b""):
     before, after = data[:offset], data[offset + 2:]
     word_sum = int.from_bytes(pseudo_header + before + after + bytes(len(data) % 2), "big")
     return before + struct.pack("!H", 0xFFFF - word_sum % 0xFFFF) + after
+
+
+def insert_authentication_header(packet):
+    """Returns the unfragmented IPv6 `packet` in AH's transport mode. It is otherwise unchanged."""
+    header = struct.pack("!BB2xII12x", packet[6], 4, 0x100, 1)
+    fields = struct.pack("!HB", len(packet) - 40 + len(header), AH)
+    return packet[:4] + fields + packet[7:40] + header + packet[40:]
 
 
 def corrupt_packet(packet):

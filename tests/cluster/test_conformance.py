@@ -16,11 +16,13 @@ import pytest
 
 from cluster import wait_until
 from random_flows import (
-    FLOW_GENERATORS, generate_flow, generate_lossy_sctp, generate_lossy_tcp, generate_sctp_chunks,
-    generate_tcp_flags,
+    FLOW_GENERATORS, SCTP, generate_flow, generate_fragments, generate_lossy_sctp,
+    generate_lossy_tcp, generate_sctp_chunks, generate_tcp_flags,
 )
 from replay_client import DENIED, parse_verdicts, replay_packets
-from synthetic_packets import RST, Direction, pack_capture, pack_icmp
+from synthetic_packets import (
+    RST, Direction, insert_authentication_header, pack_capture, pack_icmp,
+)
 from test_devices import ESTABLISHED_RULE, load_rules
 
 requires_kernel = pytest.mark.skipif(
@@ -47,7 +49,8 @@ def conformance_directory(request):
 def is_same_result(kernel_verdict, kernel_state, verdict):
     if verdict == DENIED:
         return kernel_verdict == "drop" and kernel_state != "invalid"
-    return verdict.replace("unknown", "invalid") == f"{kernel_verdict} {kernel_state}"
+    state_verdict = verdict.replace("unknown", "invalid").replace("policy", "untracked")
+    return state_verdict == f"{kernel_verdict} {kernel_state}"
 
 
 def find_differences(kernel_output, verdicts):
@@ -133,6 +136,32 @@ def test_device_rules_get_the_kernel_verdicts(cluster, run_kernel):
     devices = "--iifname=ingress0", "--iifgroup=0", "--oifname=sink0"
     assert not find_differences(kernel_output, replay_packets(cluster, packets, *devices))
     assert find_differences(kernel_output, replay_packets(cluster, packets, "--zone=1"))
+
+
+@requires_kernel
+@pytest.mark.parametrize("rules", [
+    ("meta l4proto ah drop", ESTABLISHED_RULE, "ct state invalid drop", "accept"),
+    (ESTABLISHED_RULE, "ct state invalid drop", "meta l4proto ah accept"),
+    ("meta l4proto ah ct state != established accept", "ct state invalid drop",
+     "meta l4proto { tcp, sctp, icmpv6 } accept"),
+], ids=["denied", "required", "by_state"])
+def test_authentication_headers_get_the_kernel_verdicts(cluster, run_kernel, rules):
+    """Each flow has the header in all of its packets, or in those of one direction."""
+    policy = load_rules(cluster, *rules)
+    disable_expiry(cluster)
+    random = Random(4)
+    generators = [generator for generator in FLOW_GENERATORS
+                  if generator not in (generate_fragments, generate_lossy_tcp)]
+    packets = []
+    for flow in generate_flows(random, generators * 150):
+        if flow and flow[0][0] >> 4 == 6:
+            plain_source = random.choice([None, random.choice(flow)[8:24]])
+            if flow[0][6] == SCTP:  # Unlike in Linux, each side's handshake must pass the policy.
+                plain_source = None
+            packets += [packet if packet[8:24] == plain_source
+                        else insert_authentication_header(packet) for packet in flow]
+    kernel_output = run_kernel(packets, policy)[0]
+    assert not find_differences(kernel_output, replay_packets(cluster, packets))
 
 
 def build_redirect(quote, source="fe80::1", destination="2001:db8:1000::1", code=0, hop_limit=255,

@@ -16,7 +16,7 @@ template <typename Address>
 void check_result(PacketSteps<Address> steps) {
   int counted_step_count = 0;
   do {
-    counted_step_count += is_counted_packet(steps.get_descriptor().kind) ? 1 : 0;
+    counted_step_count += is_counted_packet(get_kind(steps.get_descriptor())) ? 1 : 0;
   } while (!steps.apply_verdict(make_verdict(Action::kAccept, Reason::kNew)));
   FLOWRING_CHECK(counted_step_count == 1);
 }

@@ -97,7 +97,7 @@ struct EntryItem {
   std::array<std::uint32_t, 2> max_ack{};
   std::uint32_t idle_ms = 0;
   RecordState state : 5 {};
-  std::uint8_t reserved : 3 = 0;
+  std::uint8_t extra_flags : 3 = 0;
   std::uint8_t shared_flags = 0;
   /// Only RecordValue::kCarriedFlags.
   std::uint8_t local_flags = 0;

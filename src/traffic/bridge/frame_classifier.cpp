@@ -64,7 +64,7 @@ ParsedPacket classify_frame(ByteSpan frame, ChecksumMode checksum_mode,
                                       .checksum_mode = checksum_mode,
                                       .segment_ends = segment_ends});
   const auto* steps = std::get_if<Ipv6PacketSteps>(&packet);
-  if (steps != nullptr && steps->get_descriptor().kind == PacketKind::kUntracked &&
+  if (steps != nullptr && get_kind(steps->get_descriptor()) == PacketKind::kUntracked &&
       !options.filters_neighbor_discovery && is_discovery_message(payload.bytes)) {
     packet = kBypassVerdict;
   }

@@ -81,7 +81,7 @@ inline void PacketScheduler::classify_packet(const PacketSteps<Address>& steps, 
       hash_endpoint(descriptor.source_address, descriptor.source_port);
   const std::uint32_t destination_hash =
       hash_endpoint(descriptor.destination_address, descriptor.destination_port);
-  const PacketKind kind = descriptor.kind;
+  const PacketKind kind = get_kind(descriptor);
   const bool is_later_fragment = kind == PacketKind::kLaterFragment;
   const bool starts_handshake = kind == PacketKind::kTcpSyn || kind == PacketKind::kSctpInit;
   slot.queue_index = is_later_fragment

@@ -106,6 +106,7 @@ TYPED_TEST(FlowHasherTest, both_directions_have_one_id_that_gives_the_key) {
     ASSERT_EQ(request.key.protocol, forward.protocol);
     ASSERT_EQ(request.key.flags & 0x7F, static_cast<int>(forward.kind) & 0x7F);
     ASSERT_EQ(request.sequence, forward.sequence);
+    ASSERT_EQ(request.is_authenticated, kIsIpv6<TypeParam> && has_authentication_header(forward));
   }
 }
 
