@@ -1,5 +1,7 @@
 # The last reachable card admitted a connection that it did not store
 
+Superseded by [no write without a replica](no-write-without-a-replica.md): the last card refuses every change of state, and every packet of a closed record.
+
 **Found by** an independent check of recorded client histories.
 
 **Symptom.** With two of three service cards paused, a whole handshake on the tuple of a reset connection was accepted. The record stayed closed, and 100 of 100

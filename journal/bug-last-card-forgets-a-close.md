@@ -1,5 +1,7 @@
 # The last reachable card forgot a close, and then refused it
 
+Superseded by [no write without a replica](no-write-without-a-replica.md): the last card no longer stores changes.
+
 **Found by** a comparison of the manual's exceptions with the promises. An independent review found the refusal.
 
 **Symptom.** While a partition had one copy, a FIN or RST was accepted and a newly denied connection was dropped, but the record stayed. The connection was open again once the other cards returned, or the next policy permitted it.

@@ -76,6 +76,12 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "The next failure may not be repaired: {{ $labels.kind }}."}
 
+      - alert: FlowringSingleCardOutsideHost
+        expr: max by (job, host) (flowring_health_problem{kind="single_card_outside_host"})
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "A failure of {{ $labels.host }} would leave one service card."}
+
       - alert: FlowringCardSlow
         expr: >
           max by (job, card, host) (

@@ -39,6 +39,8 @@ tests:
         values: _x11 1+0x20
       - series: flowring_health_problem{kind="card_down",card="3",host="edge1"}
         values: _x11 1+0x20
+      - series: flowring_health_problem{kind="single_card_outside_host",host="edge1"}
+        values: _x11 1+0x20
       - series: flowring_health_problem{kind="card_slow",card="3",host="edge1"}
         values: _x11 1+0x20
       - series: flowring_health_problem{kind="table_nearly_full"}
@@ -94,6 +96,11 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, card: "3", host: edge1}
             exp_annotations: {summary: "Card 3 on edge1 is suspected or dead."}
+      - alertname: FlowringSingleCardOutsideHost
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: {severity: warning, host: edge1}
+            exp_annotations: {summary: "A failure of edge1 would leave one service card."}
       - alertname: FlowringCardSlow
         eval_time: 25m
         exp_alerts:

@@ -83,6 +83,9 @@ struct RecordValue {
   /// Bits of `extra_flags`.
   /// kAuthenticatedFlag: the packet that opened the connection had an IPv6 authentication header.
   static constexpr std::uint8_t kAuthenticatedFlag = 0x01;
+  /// kSavedStateFlag: only with kDirtyFlag. A second card has stored the record, apart from its
+  /// idle timer, its acknowledgement numbers and their marks. Only the service card uses it.
+  static constexpr std::uint8_t kSavedStateFlag = 0x04;
 
   /// The idle time at which a record with a deadline expires. It exceeds every idle timeout.
   static constexpr std::uint32_t kDeadlineIdleMs = 1U << 31U;
@@ -115,6 +118,13 @@ struct RecordValue {
   /// No packet restarts the timer of a fragment record, so it needs no kExactAgeFlag.
   bool has_exact_age() const {
     return (shared_flags & kExactAgeFlag) != 0 || state == RecordState::kFragment;
+  }
+
+  bool has_saved_state() const {
+    return (local_flags & kDirtyFlag) == 0 || (extra_flags & kSavedStateFlag) != 0;
+  }
+  void set_saved_state(bool is_saved) {
+    extra_flags = (extra_flags & ~kSavedStateFlag) | (is_saved ? kSavedStateFlag : 0);
   }
 
   bool has_change_time() const {

@@ -38,18 +38,6 @@ bool has_state_change(const RecordValue& before, const RecordValue& after) {
          (is_sctp_state(after.state) && before.max_ack != after.max_ack);
 }
 
-bool is_handshake_step(PacketKind kind, const RecordValue& before, const RecordValue& after) {
-  if (!has_state_change(before, after)) {
-    return is_handshake_packet(kind) && get_phase(before) == ConnectionPhase::kClosed;
-  }
-  // Heartbeats with new tags open a path of an association that has restarted on another.
-  const bool replaces_tags =
-      is_sctp_state(after.state) &&
-      ((before.shared_flags ^ after.shared_flags) & sctp_flags::kHeartbeatMismatchPair) != 0;
-  return is_handshake_packet(kind) || replaces_tags || is_unconfirmed(before.state) ||
-         is_unconfirmed(after.state) || get_phase(before) == ConnectionPhase::kOpening;
-}
-
 template <typename Address>
 [[gnu::flatten, gnu::noinline]] Decision decide_packet(const Request<Address>& request,
                                                        const RecordValue* existing,

@@ -102,10 +102,6 @@ Decision decide_without_record(const Request<Address>& request, const TrackerRul
 /// Returns true if a replica needs `after` for more than its idle time and acknowledgement numbers.
 bool has_state_change(const RecordValue& before, const RecordValue& after);
 
-/// Returns true if a packet advances the opening of a connection, or belongs to the handshake of
-/// one that reuses a closed record.
-bool is_handshake_step(PacketKind kind, const RecordValue& before, const RecordValue& after);
-
 /// Equivalent to decide_packet() for a kData packet with is_steady_sequence(), whose record has the
 /// current policy generation, and has been idle for less than get_min_steady_timeout_ms(). The
 /// verdict is (accept, established), by the policy's established rule. Branch-free.

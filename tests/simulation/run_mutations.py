@@ -204,6 +204,21 @@ MUTATIONS = {
     "loss_awaits_retired_holders": Edit(
         "controller/placement/report_queue.cpp",
         "return is_dead(retired.copy.holder) ||", "return true ||"),
+    "last_card_write": Edit(
+        "service/datapath/request_executor_last_card.cpp", "!(is_read || keeps_state(staged))",
+        "(!is_read && (slot.is_empty() || decision.change == RecordChange::kDelete))"),
+    "last_card_unsaved_read": Edit(
+        "service/datapath/request_executor_last_card.cpp",
+        "!replicator_.has_saved_state(*staged.partition, slot)", "false"),
+    "saved_state_of_a_refresh": Edit(
+        "service/replication/replicator.h", "keeps_state && has_saved_state(",
+        "false && keeps_state && has_saved_state("),
+    "saved_state_of_a_change": Edit(
+        "service/replication/replicator.h", "keeps_state && has_saved_state(",
+        "(keeps_state || true) && has_saved_state("),
+    "saved_state_of_a_merge": Edit(
+        "service/migration/copy_sender.cpp", "set_saved_state(slot.value.has_saved_state())",
+        "set_saved_state(true)"),
     "policy_sweep": Edit(
         "controller/admin/policy_rollout.cpp", "if (is_swept && builder", "if (builder"),
     "policy_sweep_in_repair": Edit(

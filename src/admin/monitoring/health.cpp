@@ -195,6 +195,23 @@ void check_occupancy(const ClusterStatus& status, double (*get_percent)(const Me
                    fullest.member.card_id)});
 }
 
+/// The last reachable card refuses every packet that changes a connection's state. A cluster on one
+/// host does not survive that host's failure with any number of cards, so it gets no warning.
+void check_host_sizes(const ClusterStatus& status, Problems& problems) {
+  if (status.service_cards.size() < kMinServiceCardCount) return;  // See too_few_service_cards.
+  std::map<std::string, std::size_t> card_counts;
+  for (const MemberStatus& card : status.service_cards) ++card_counts[card.member.address.host];
+  for (const auto& [host, card_count] : card_counts) {
+    if (status.service_cards.size() - card_count != 1) continue;
+    problems.push_back({kWarning,
+                        "single_card_outside_host",
+                        fmt::format("a failure of host {} would leave one service card, which can "
+                                    "open and close no connection: add a card on another host",
+                                    host),
+                        {{"host", host}}});
+  }
+}
+
 void check_members(const ClusterStatus& status, Problems& problems) {
   if (status.ring_version != 0 && count_serving_cards(status.interface_cards) == 0) {
     problems.push_back({kCritical, "no_interface_card",
@@ -290,6 +307,7 @@ Health assess_health(const ClusterStatus& status, std::span<const bridge::Bridge
   check_occupancy(status, compute_quota_percent, "quota_nearly_full",
                   "the quota of half-open and unreplied connections", problems);
   check_members(status, problems);
+  check_host_sizes(status, problems);
   check_supervisors(status, problems);
   for (const bridge::BridgeReport& report : bridges) check_bridge(report, problems);
   std::ranges::stable_sort(problems, std::greater(), &HealthProblem::severity);

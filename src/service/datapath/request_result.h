@@ -20,6 +20,17 @@ DevicePathId get_record_path_id(const StagedRequest<Address>& staged) {
              : staged.partition->get_table(kIsIpv6<Address>).get_device_path_id(*staged.slot);
 }
 
+/// Returns true if the decision keeps a live record, and changes at most its idle timer, its
+/// acknowledgement numbers and their marks. Call before the write.
+template <typename Address>
+bool keeps_state(const StagedRequest<Address>& staged) {
+  const Decision& decision = staged.decision;
+  return !decision.is_new_record && decision.value.is_live() &&
+         decision.change != RecordChange::kDelete &&
+         !has_state_change(staged.slot->value, decision.value) &&
+         decision.device_path_id == get_record_path_id(staged);
+}
+
 /// Call before the write.
 template <typename Address>
 WriteResult make_result(const StagedRequest<Address>& staged, const TrackerRules& rules) {

@@ -155,24 +155,17 @@ bool ExpirySweeper::continue_visit(Visit& visit, Budget& budget, TimePoint now) 
   return true;
 }
 
-/// The last reachable card creates fragment records, and so must reclaim them. They need no
-/// tombstone: any other copy has an older value, whose timer no repair restarts. It keeps the
-/// records of connections, and marks those that earlier timeouts have ended before it forgets them.
+/// The last reachable card deletes nothing. It marks the records that earlier timeouts have ended,
+/// before it forgets those timeouts.
 void ExpirySweeper::sweep_without_replica(Partition& partition, const RecordTable& table,
                                           Budget& budget, TimePoint now) {
-  const bool marks_records =
-      !rules_.timeout_history->is_empty() && executor_.acquire_authority(partition, now);
-  if (!marks_records && partition.get_copy().counts.fragment_count == 0) {
+  if (rules_.timeout_history->is_empty() || !executor_.acquire_authority(partition, now)) {
     return;
   }
   budget.slot_count -= std::ssize(table.get_slots());
   const std::uint32_t time_ms = to_tick_ms(now - state_.get_settings().max_hold);
   for (Slot& slot : table.get_slots()) {
-    while (slot.value.state == RecordState::kFragment &&
-           is_expired(FlowKey<Ipv4Address>{}, slot.value, *rules_.timeouts, to_tick_ms(now))) {
-      store_.erase_entry(partition, table.is_ipv6(), slot);
-    }
-    if (marks_records && is_connection(slot.value.state) &&
+    if (is_connection(slot.value.state) &&
         visit_timeout_key(table, slot, rules_, [&](const auto& key) {
           const RecordValue value = partition.get_current_value(slot.value, now);
           return is_expired(key, apply_timeout_history(partition, key, value, rules_, time_ms),

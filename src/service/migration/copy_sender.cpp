@@ -114,6 +114,7 @@ std::uint32_t CopySender::send_retired_copy(CopyRequest& request, const Partitio
     // A merged entry is never steady (rule 10), and the generation may have been reused since.
     value.local_flags &= ~RecordValue::kSteadyFlag;
     value.policy_generation = 0;
+    value.set_saved_state(slot.value.has_saved_state());  // The merge makes it dirty.
     return value;
   };
   const std::uint32_t entry_count =

@@ -9,23 +9,6 @@ void Replicator::notify_observer(const Partition& partition, const RecordTable& 
   });
 }
 
-void Replicator::store_unreplicated_entry(Partition& partition, bool is_ipv6, Slot& slot,
-                                          const FlowId& id, const KeyRemainder* remainder,
-                                          const RecordValue& value, DevicePathId device_path_id,
-                                          TimePoint now) {
-  RecordTable& table = partition.get_table(is_ipv6);
-  Slot& stored = store_.prepare_entry(partition, is_ipv6, slot, id, remainder, value.state);
-  if (observer_ != nullptr) {
-    notify_observer(partition, table, stored, value, now);
-  }
-  has_written_ = true;
-  stored.value = value;
-  table.set_device_path_id(stored, device_path_id);
-  if ((value.local_flags & RecordValue::kSteadyFlag) != 0) {
-    stored.value.local_flags |= RecordValue::kDirtyFlag;  // A repair exempts clean steady records.
-  }
-}
-
 void Replicator::record_saved_writes(Partition& partition) const {
   // An incomplete copy has dirty entries from merges, and an unfinished repair has saved nothing.
   if (!partition.is_complete() || partition.is_repairing()) {

@@ -20,7 +20,7 @@ class HealthTest : public testing::Test {
     status_.ring_version = 1;
     status_.service_cards.resize(3);
     status_.service_cards[0].member.card_id = 7;
-    status_.service_cards[0].member.address.host = "edge";
+    for (MemberStatus& card : status_.service_cards) card.member.address.host = "edge";
     status_.interface_cards.resize(2);
     EXPECT_EQ(describe_health(), "healthy");
   }
@@ -55,6 +55,24 @@ TEST_F(HealthTest, refusals_and_timeouts_are_critical_but_drops_are_not) {
   EXPECT_THAT(describe_health(), StartsWith("critical [no_interface_card]"));
   status_.interface_cards.clear();  // As after dead_member_retention_ms.
   EXPECT_THAT(describe_health(), StartsWith("critical [no_interface_card]"));
+}
+
+TEST_F(HealthTest, host_whose_failure_leaves_one_card_is_a_warning) {
+  const auto describe_hosts = [&](const std::vector<std::string>& hosts) {
+    status_.service_cards.resize(hosts.size());
+    for (std::size_t index = 0; index < hosts.size(); ++index) {
+      status_.service_cards[index].member.address.host = hosts[index];
+    }
+    return describe_health();
+  };
+  EXPECT_EQ(describe_hosts({"a", "b", "b"}),
+            "warning [single_card_outside_host] a failure of host b would leave one service card, "
+            "which can open and close no connection: add a card on another host");
+  EXPECT_THAT(describe_hosts({"a", "a", "a", "a", "b"}), HasSubstr("a failure of host a "));
+  EXPECT_EQ(describe_hosts({"a", "a", "a"}), "healthy");
+  EXPECT_EQ(describe_hosts({"a", "b", "c"}), "healthy");
+  EXPECT_EQ(describe_hosts({"a", "a", "b", "b"}), "healthy");
+  EXPECT_THAT(describe_hosts({"a", "b"}), testing::Not(HasSubstr("single_card_outside_host")));
 }
 
 TEST_F(HealthTest, nearly_full_resources_and_slow_cards_are_warnings) {

@@ -493,18 +493,6 @@ TEST_F(InterleavedResendTest, resent_heartbeat_that_supplied_a_tag_keeps_an_earl
   expect_single_effects();
 }
 
-// The last reachable card refuses such a step, whose INIT it has refused too.
-TEST_F(InterleavedResendTest, cookie_echo_on_a_closed_record_is_a_handshake_step) {
-  protocol_ = ip_protocol::kSctp;
-  open_association_for_other_client(1);
-  decide_for_other_client(kSctpAbort);
-  const RecordValue closed_value = cluster_.records.begin()->second;
-  const PacketKind kind = kSctpCookieEcho;
-  const Decision decision = cluster_.apply_descriptor(make_packet(kind, false, 2));
-  ASSERT_EQ(get_reason(decision.verdict), Reason::kInvalid);
-  EXPECT_TRUE(is_handshake_step(kind, closed_value, decision.value));
-}
-
 TEST_F(ResendTest, wrong_reset_causes_no_write) {
   submit_frame(kTcpSyn);
   submit_frame(kTcpSynAck, true);

@@ -87,23 +87,24 @@ TEST_F(TupleReuseTest, reopened_association_has_its_own_direction_and_devices) {
   }
 }
 
-TEST_F(TupleReuseTest, every_chunk_that_reopens_an_assured_record_is_a_handshake_step) {
+// The last reachable card refuses them.
+TEST_F(TupleReuseTest, every_chunk_that_reopens_an_assured_record_changes_its_state) {
   flow_.protocol = ip_protocol::kSctp;
-  const auto is_step = [&](bool is_from_client, PacketKind kind, std::uint32_t tag) {
+  const auto changes_state = [&](bool is_from_client, PacketKind kind, std::uint32_t tag) {
     const RecordValue before = get_record();
     send_packet(make_packet(is_from_client, kind, tag));
-    return is_handshake_step(kind, before, get_record());
+    return has_state_change(before, get_record());
   };
   establish_association(true, 11);
-  EXPECT_FALSE(is_step(true, kSctpAbort, 11));
-  EXPECT_TRUE(is_step(true, kSctpInit, 22));
-  EXPECT_TRUE(is_step(false, kSctpInitAck, 22));
-  EXPECT_TRUE(is_step(true, kSctpData, 22));
-  EXPECT_TRUE(is_step(false, kSctpCookieAck, 22));
-  EXPECT_FALSE(is_step(true, kSctpData, 22));
-  EXPECT_FALSE(is_step(true, kSctpHeartbeatRequest, 22));
-  EXPECT_TRUE(is_step(true, kSctpHeartbeatRequest, 33));
-  EXPECT_TRUE(is_step(false, kSctpHeartbeatAck, 33));
+  EXPECT_TRUE(changes_state(true, kSctpAbort, 11));
+  EXPECT_TRUE(changes_state(true, kSctpInit, 22));
+  EXPECT_TRUE(changes_state(false, kSctpInitAck, 22));
+  EXPECT_TRUE(changes_state(true, kSctpData, 22));
+  EXPECT_TRUE(changes_state(false, kSctpCookieAck, 22));
+  EXPECT_FALSE(changes_state(true, kSctpData, 22));
+  EXPECT_FALSE(changes_state(true, kSctpHeartbeatRequest, 22));
+  EXPECT_TRUE(changes_state(true, kSctpHeartbeatRequest, 33));
+  EXPECT_TRUE(changes_state(false, kSctpHeartbeatAck, 33));
 }
 
 TEST_F(TupleReuseTest, later_listing_replaces_a_listed_connection_that_has_ended) {
