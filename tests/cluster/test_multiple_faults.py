@@ -2,6 +2,8 @@
 
 import signal
 import time
+from dataclasses import replace
+from functools import partial
 
 import pytest
 
@@ -67,6 +69,17 @@ def is_past_handshake(audit, violation):
     return violation.packet.send_ns >= saved_ns
 
 
+def needs_no_write(audit, violation, start_ns):
+    """Returns whether the packet is data of an open connection, which another data packet had found
+    established before `start_ns`."""
+    packets = audit.history[violation.key]
+    return violation.packet.kind == "data" and all(
+        packet.kind not in ("fin", "rst") or packet.send_ns > violation.packet.receive_ns
+        for packet in packets) and any(
+        packet.receive_ns < start_ns and is_past_handshake(audit, replace(violation, packet=packet))
+        for packet in packets)
+
+
 def is_unverifiable_reset(audit, violation, start_ns, end_ns):
     """Returns whether only an RST closed the connection, whose receiver has been silent since a
     failover. right_reset_closes_after_a_failover shows that known issue deterministically."""
@@ -80,12 +93,12 @@ def is_unverifiable_reset(audit, violation, start_ns, end_ns):
             and packet.receive_ns < close.send_ns for packet in packets) for close in closes)
 
 
-def check_no_loss(audit, start_ns, end_ns):
+def check_no_loss(audit, start_ns, end_ns, must_be_decided=is_past_handshake):
     def is_during_outage(packet):
         return packet.receive_ns > start_ns and packet.send_ns < end_ns
 
     def is_tolerated(violation):
-        if violation.anomaly == Anomaly.REFUSAL and is_past_handshake(audit, violation):
+        if violation.anomaly == Anomaly.REFUSAL and must_be_decided(audit, violation):
             return False
         return (violation.packet and violation.anomaly in UNDECIDED
                 and is_during_outage(violation.packet))
@@ -125,9 +138,9 @@ def test_last_reachable_card_serves_saved_connections_and_refuses_new_ones(
         results = {(packet.kind, packet.verdict) for key, packets in audit.history.items()
                    for packet in packets if key[0] == "tcp"
                    and alone_start_ns < packet.send_ns and packet.receive_ns < alone_end_ns}
-        assert {("data", "accept"), ("syn", "refused")} <= results
-        assert ("syn", "accept") not in results
-        check_no_loss(audit, start_ns, end_ns)
+        assert {("data", "accept"), ("syn", "refused"), ("fin", "refused")} <= results
+        assert not {("syn", "accept"), ("fin", "accept")} & results
+        check_no_loss(audit, start_ns, end_ns, partial(needs_no_write, start_ns=start_ns))
 
     def count_refusals():
         verdict_counts = index_members(deployment.get_status())[survivor.id]["verdict_counts"]

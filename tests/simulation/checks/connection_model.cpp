@@ -24,15 +24,19 @@ std::uint64_t ConnectionModel::encode_state() const {
   return state;
 }
 
-std::array<ConnectionModel, 2> ConnectionModel::list_failover_states(bool is_rollback) const {
+std::vector<ConnectionModel> ConnectionModel::list_failover_states(bool is_rollback) const {
   if (has_initial_acks_ && !is_rollback) {
-    return {*this, *this};
+    return {*this};
   }
-  ConnectionModel newest = *this;
-  newest.is_server_ack_current_ = newest.has_initial_acks_ = false;
-  ConnectionModel oldest = newest;
-  oldest.server_ack_index_ -= server_ack_index_ % 2;
-  return {newest, oldest};
+  // The last reachable card also keeps the advances between pairs to itself.
+  const std::uint8_t min_ack_index = is_rollback ? 0 : server_ack_index_ - server_ack_index_ % 2;
+  std::vector<ConnectionModel> states;
+  for (std::uint8_t ack_index = min_ack_index; ack_index <= server_ack_index_; ++ack_index) {
+    ConnectionModel& state = states.emplace_back(*this);
+    state.is_server_ack_current_ = state.has_initial_acks_ = false;
+    state.server_ack_index_ = ack_index;
+  }
+  return states;
 }
 
 ConnectionModel::Outcome ConnectionModel::apply_packet(FlowType type, const Packet& packet,

@@ -16,8 +16,8 @@ class ConnectionModel {
 
   /// Decides `packet` under a policy that permits the flow.
   Outcome apply_packet(FlowType type, const Packet& packet, bool is_resent);
-  /// Returns the states that a failover can leave, which may be equal.
-  std::array<ConnectionModel, 2> list_failover_states(bool is_rollback) const;
+  /// Returns the states that a failover can leave.
+  std::vector<ConnectionModel> list_failover_states(bool is_rollback) const;
   bool has_record() const { return phase_ != Phase::kAbsent; }
   bool is_past_handshake() const { return phase_ >= Phase::kEstablished; }
   Duration get_idle_timeout(const Timeouts& timeouts) const;

@@ -41,8 +41,6 @@ bool insert_candidate(Candidates& candidates, const Candidate& candidate) {
 
 /// An operation that was not refused.
 struct Step : Operation {
-  /// The last reachable card may have answered it.
-  bool may_lack_replica = false;
   /// Until when an attempt without a verdict may take effect.
   TimePoint effect_end_time = {};
   /// An upper bound on when another packet last restarted the idle timer before this one.
@@ -61,8 +59,7 @@ class Checker {
   Checker(const Flow& flow, const FlowContext& context) : flow_(flow), context_(context) {
     for (const Operation& operation : flow.operations) {
       if (get_action(operation.verdict.value()) != Action::kRefused) {
-        steps_.push_back({operation, context.partition.single_copy.has_overlap(
-                                         operation.start_time, operation.end_time)});
+        steps_.push_back({operation});
       }
     }
     for (Step& step : steps_) {
@@ -196,13 +193,10 @@ class Checker {
     active_steps_.push_back(&step);
   }
 
-  /// A rollback can restore any state that was possible at a result of the last reachable card.
-  /// A restoration does the same for the results since the copy stopped taking writes.
-  void add_rollback_candidates(const Step& result) {
+  /// A restoration can bring back any state that was possible at a result since its copy stopped
+  /// taking writes. A rollback brings back none, because the last reachable card changes no state.
+  void add_restored_candidates(const Step& result) {
     const TimePoint start_time = std::exchange(previous_start_time_, result.start_time);
-    if (context_.partition.rollbacks.has_overlap(start_time, now_)) {
-      add_earlier_candidates(single_copy_candidates_);
-    }
     if (context_.partition.restorations.has_overlap(start_time, now_)) {
       add_earlier_candidates(old_copy_candidates_);
     }
@@ -222,10 +216,7 @@ class Checker {
   }
 
   void check_result(Step& result) {
-    add_rollback_candidates(result);
-    if (!result.may_lack_replica) {
-      single_copy_candidates_.clear();  // The copies that held those states have been dropped.
-    }
+    add_restored_candidates(result);
     const bool is_restorable =
         context_.partition.old_copies.has_overlap(result.start_time, result.end_time) &&
         context_.partition.restorations.has_overlap(result.start_time, TimePoint::max());
@@ -244,9 +235,6 @@ class Checker {
     }
 
     for (auto [key, candidate] : std::exchange(candidates_, {})) {
-      if (result.may_lack_replica) {
-        insert_candidate(single_copy_candidates_, {candidate.model, 0, candidate.activity_time});
-      }
       if (is_restorable) {
         insert_candidate(old_copy_candidates_, {candidate.model, 0, candidate.activity_time});
       }
@@ -348,7 +336,6 @@ class Checker {
   std::uint64_t used_mask_ = 0;
   TimePoint previous_start_time_;
   Candidates candidates_;
-  Candidates single_copy_candidates_;
   Candidates old_copy_candidates_;
   std::vector<Candidate> unexpanded_;
 };

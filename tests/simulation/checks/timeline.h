@@ -59,11 +59,11 @@ struct PartitionTimeline {
   Periods handoffs;
   /// From a repair: an idle timer may restart, and an acknowledgement number may be lost.
   Periods repairs;
-  /// From a repair that left no replica: a packet may be answered without changing its record.
+  /// From a repair that left no replica: a packet may be answered from one copy.
   Periods single_copy;
   /// From a declared loss: a record may disappear.
   Periods losses;
-  /// From a rollback: a write that was in flight when `single_copy` began may be undone or redone.
+  /// From a rollback: every idle timer restarts, and any acknowledgement number may be lost.
   Periods rollbacks;
   /// While a backup or a retired copy exists, even if the live copies are complete.
   Periods old_copies;

@@ -13,12 +13,12 @@ class IdleAgeTest : public Scenario {
   IdleAgeTest() : Scenario(make_long_timeout_config()) {}
 
   /// Expects that the record lasts until `time`, and no longer.
-  void expect_expiry_at(TimePoint time) {
+  void expect_expiry_at(TimePoint time, Verdict later_verdict = kDropUnknown) {
     constexpr Duration kMaxClockDrift = kLongTimeout / 100;
     environment_.run_for(time - kMaxClockDrift - environment_.get_time());
     EXPECT_EQ(decide_packet(kLookup), kAcceptEstablished);
     environment_.run_for(2 * kMaxClockDrift);
-    EXPECT_EQ(decide_packet(kLookup), kDropUnknown);
+    EXPECT_EQ(decide_packet(kLookup), later_verdict);
   }
 
   /// Returns the time of its expiry.
@@ -81,10 +81,11 @@ TEST_F(IdleAgeTest, second_failover_does_not_restart_the_timer_again) {
 TEST_F(IdleAgeTest, last_reachable_card_lets_a_record_expire) {
   const TimePoint expiry = open_idle_connection({});
   commit_repair(b_, nullptr);
-  expect_expiry_at(expiry);
+  expect_expiry_at(expiry, kRefused);
   commit_entry([&](EntryBuilder& builder) {
     builder.add_step({StepKind::kRepair, get_range(), kNoNode, c_.node_id});
   });
+  EXPECT_EQ(decide_packet(kLookup), kDropUnknown);
   commit_repair(a_, d_);
   EXPECT_EQ(decide_packet(kLookup), kDropUnknown);
 }

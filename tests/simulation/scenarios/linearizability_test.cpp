@@ -38,13 +38,13 @@ TEST_F(LinearizabilityTest, record_disappears_only_after_a_declared_loss) {
   EXPECT_TRUE(is_accepted());
 }
 
-TEST_F(LinearizabilityTest, rollback_undoes_only_a_write_that_one_card_held) {
-  add_operation(kSyn, kAcceptNew, 10ms);
+TEST_F(LinearizabilityTest, rollback_undoes_no_write_with_a_verdict) {
+  add_operation(kSyn, kAcceptNew, 10ms, 20ms);
   add_operation(kLookup, kDropUnknown, 200ms);
   partition_.single_copy.set_condition(true, TimePoint(20ms));
   partition_.rollbacks.set_condition(true, TimePoint(100ms));
   EXPECT_FALSE(is_accepted());
-  flow_.operations[0].end_time = TimePoint(30ms);
+  flow_.operations[0].verdict = kTimeout;
   EXPECT_TRUE(is_accepted());
 }
 

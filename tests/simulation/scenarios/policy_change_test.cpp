@@ -68,7 +68,7 @@ TEST_F(PolicyChangeTest, denial_on_the_last_reachable_card_outlasts_its_reversal
     builder.stage_policy(make_policy_text(0));
     builder.activate_policy();
   });
-  EXPECT_EQ(decide_packet(kData), kDropUnknown);
+  EXPECT_EQ(decide_packet(kData), kRefused);
   resume_controller();
   simulation_.wait_until_recovered();
   EXPECT_EQ(decide_packet(kData), kDropUnknown);

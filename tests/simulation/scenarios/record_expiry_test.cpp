@@ -7,8 +7,6 @@
 namespace flowring::simulation {
 namespace {
 
-constexpr Verdict kRefused = make_verdict(Action::kRefused, Reason::kUnavailable);
-
 class RecordExpiryTest : public Scenario {
  protected:
   RecordExpiryTest() : Scenario(make_long_hold_config()) {}
@@ -291,6 +289,10 @@ TEST_F(RecordExpiryTest, raised_timeout_revives_no_record_of_the_last_reachable_
   environment_.run_for(kIdleTimeout + 100ms);
   set_idle_timeout(1h);
   environment_.run_for(310s);  // The card then has forgotten the earlier timeouts.
+  EXPECT_EQ(decide_packet(kData), kRefused);
+  commit_entry([&](EntryBuilder& builder) {
+    builder.add_step({StepKind::kRepair, get_range(), kNoNode, c_.node_id});
+  });
   EXPECT_EQ(decide_packet(kData), kDropUnknown);
 }
 

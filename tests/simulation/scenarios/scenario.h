@@ -14,6 +14,7 @@ inline constexpr Packet kFin{PacketKind::kTcpFin};
 inline constexpr Packet kReset{PacketKind::kTcpRst};
 inline constexpr Packet kLookup{PacketKind::kRelatedLookup};
 inline constexpr Packet kDelete{PacketKind::kDeleteRecord};
+inline constexpr Verdict kRefused = make_verdict(Action::kRefused, Reason::kUnavailable);
 inline constexpr Verdict kTimeout = make_verdict(Action::kTimeout, Reason::kUnavailable);
 /// Of established connections under Scenario::make_long_timeout_config().
 inline constexpr std::chrono::milliseconds kLongTimeout = 120s;
