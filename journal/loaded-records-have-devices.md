@@ -25,3 +25,21 @@ that names none. A repeated load with devices prevents that, because a later lis
 
 Deleted with the unknown path: `Policy::evaluate_on_any_path` with its bit vector and its limit of 16 jumps, the denied path ids, and one write
 and a policy evaluation per packet for each loaded connection. A loaded record now reaches the steady path at its first packet.
+
+## Devices in listings
+
+| Question | Choice |
+|---|---|
+| How a reader learns the names | Each scan reply with records has the cluster's whole list, 40 bytes per path, and a record its index in the byte that was reserved. A count in the request would save that, but typical lists have three entries beside 11 KB of records. The reader formats each path once. |
+| Where in a line | At the end, and only if the record has devices. Every earlier field keeps its index, the line of a record without devices is unchanged, and 0.3.0 ignores the words, so it can load a newer listing. |
+| `-o save` | Linux must read it, and rejects unknown options. conntrack 1.4.7 ignores words that are no options, and 0.3.0 a comment, so the devices follow a `#`. Omitting them would have loaded such a file on path 0 without a message. |
+| Names with spaces, quotes or bytes that are not UTF-8 | A client may register them. One escape, `%XX`, serves text and JSON; JSON's own cannot express invalid UTF-8. |
+| A line and the options both have devices | The line's count. A script for 0.3.0 passes options that only approximate them, and would turn a third device into one of two. A renamed device takes `sed`. |
+| Events | Unchanged: nothing loads them, and the write observer lacks the new path. |
+
+A client's batch has one path, and a listing's order is that of the hash, so the loader sorts each block by path.
+
+## Dry run
+
+It must work before `down`, with the new executable, which shares no wire version with the running cards. So it compiles the policy itself, and runs the
+cards' own `decide_without_record` on each line. A flag in the load request would have needed a cluster of the new release.

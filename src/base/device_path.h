@@ -13,6 +13,8 @@ inline constexpr std::uint32_t kNoDeviceGroup = UINT32_MAX;
 
 /// A network device as rules see it. The default equals no name and no group.
 struct Device {
+  std::string_view get_name() const { return reinterpret_cast<const char*>(name.data()); }
+
   /// Padded with zero bytes.
   std::array<std::uint8_t, kMaxDeviceNameLength + 1> name{};
   std::uint32_t group = kNoDeviceGroup;

@@ -66,7 +66,7 @@ PolicyFile read_policy_file(const std::string& path) {
     for (const PolicyMessage& warning : policy->get_warnings()) {
       fmt::print(stderr, "warning: {}\n", warning.format(path));
     }
-    return {std::move(text), policy->get_rule_count()};
+    return {std::move(text), policy->get_rule_count(), policy};
   } catch (const PolicyError& error) {
     throw std::runtime_error(error.format(path));
   }

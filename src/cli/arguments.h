@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <string>
 #include <vector>
 
@@ -13,9 +14,12 @@ namespace flowring {
 /// Returns `path`, or the path of standard input for "-".
 std::string resolve_input_path(const std::string& path);
 
+class Policy;
+
 struct PolicyFile {
   std::string text;
   std::uint32_t rule_count = 0;
+  std::shared_ptr<const Policy> policy = {};
 };
 
 /// Reads and compiles a policy, and prints its warnings. The path "-" is standard input.

@@ -1,9 +1,10 @@
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <memory>
 #include <nlohmann/json.hpp>
 #include <set>
 
+#include "cli/arguments.h"
 #include "cli/commands.h"
 #include "cli/count.h"
 #include "cli/device_options.h"
@@ -14,6 +15,7 @@
 #include "inspect/operations.h"
 #include "inspect/record_loader.h"
 #include "inspect/record_parser.h"
+#include "policy/policy_source.h"
 
 namespace flowring {
 namespace {
@@ -26,7 +28,12 @@ struct ConntrackArguments {
   /// The filters, or the record of -I and -A.
   FilterArguments filter;
   std::filesystem::path load_path;
+  bool is_dry_run = false;
+  std::string policy_path;
   DevicePair devices;
+  std::vector<std::string> input_sources;
+  /// The table's name, or the comment that ends a line of -o save.
+  std::vector<std::string> words;
   std::set<std::string> output_formats;
   std::string event_mask = "ALL";
   std::size_t buffer_bytes = 16'000'000;
@@ -93,30 +100,81 @@ bool print_load_summary(const LoadCounts& counts) {
   return counts.rejected_count == 0 || !print_summary(counts.rejected_count, "entries", "rejected");
 }
 
+DefaultDevices parse_default_devices(const ConntrackArguments& arguments) {
+  const DevicePair& devices = arguments.devices;
+  const DevicePath path{make_device(devices.input_name, devices.input_group),
+                        make_device(devices.output_name, devices.output_group)};
+  if (path == kUnnamedDevicePath && !arguments.input_sources.empty()) {
+    throw std::invalid_argument(
+        "--input-sources requires --iifname, --oifname, --iifgroup or --oifgroup");
+  }
+  return {path, {"--input-sources", arguments.input_sources}};
+}
+
+/// Returns the words after `#`.
+std::string parse_comment(std::span<const std::string> words, bool creates_record) {
+  words = words.subspan(!words.empty() && words[0] == "conntrack" ? 1 : 0);
+  if (!words.empty() && !(creates_record && words[0] == "#")) {
+    throw std::invalid_argument(fmt::format("TABLE '{}' must be conntrack", words[0]));
+  }
+  return fmt::to_string(fmt::join(words, " "));
+}
+
+LoadTargetFactory make_target_factory(const ConntrackArguments& arguments,
+                                      const std::filesystem::path& directory) {
+  if (!arguments.is_dry_run) {
+    return [directory] { return make_cluster_target(directory); };
+  }
+  const auto fetch_policy = [&] {
+    try {
+      const json reply = ClusterDirectory(directory).connect().get("/v1/policy");
+      return check_policy(reply.at("text").get_ref<const std::string&>()).policy;
+    } catch (const std::runtime_error& error) {
+      throw std::runtime_error(fmt::format(
+          "cannot use the cluster's policy, so name a file with --policy: {}", error.what()));
+    }
+  };
+  return [policy = arguments.policy_path.empty() ? fetch_policy()
+                                                 : read_policy_file(arguments.policy_path).policy] {
+    return make_dry_run_target(policy);
+  };
+}
+
+/// Returns false if a record was rejected.
+bool load_file(const ConntrackArguments& arguments, const Query& query,
+               const DefaultDevices& default_devices) {
+  const LoadCounts counts = load_record_file(arguments.load_path, query.filter, default_devices,
+                                             make_target_factory(arguments, query.directory));
+  if (counts.created_count + counts.existing_count + counts.rejected_count == 0) {
+    fmt::print(stderr, "warning: the file has no matching record; did its export fail?\n");
+  }
+  if (!arguments.is_dry_run) {
+    return print_load_summary(counts);
+  }
+  fmt::print(stderr, "flowring conntrack: {} flow entries would be loaded, and {} rejected.\n",
+             counts.created_count, counts.rejected_count);
+  return counts.rejected_count == 0;
+}
+
+/// The arguments that only some operations have.
+struct ParsedArguments {
+  std::uint8_t event_mask = 0;
+  DefaultDevices default_devices;
+  /// Of -I and -A.
+  ListedRecord record;
+};
+
 /// Returns false if the operation needs a matching record and found none, has rejected one, or
 /// lacks a card's counters.
 bool run_operation(const ConntrackArguments& arguments, const Query& query,
-                   std::uint8_t event_mask) {
-  const auto connect_client = [&] {
-    const DevicePair& devices = arguments.devices;
-    Client client(query.directory);
-    client.select_device_path(client.register_device_path(
-        {devices.input_name, devices.input_group}, {devices.output_name, devices.output_group}));
-    return client;
-  };
+                   const ParsedArguments& parsed) {
   switch (arguments.operation) {
     case 'I':
-    case 'A': {
-      Client client = connect_client();
-      return print_load_summary(load_record(client, query.filter.value));
-    }
-    case 'R': {
-      const LoadCounts counts = load_record_file(arguments.load_path, query.filter, connect_client);
-      if (counts.created_count + counts.existing_count + counts.rejected_count == 0) {
-        fmt::print(stderr, "warning: the file has no matching record; did its export fail?\n");
-      }
-      return print_load_summary(counts);
-    }
+    case 'A':
+      return print_load_summary(load_record(*make_cluster_target(query.directory), parsed.record,
+                                            parsed.default_devices));
+    case 'R':
+      return load_file(arguments, query, parsed.default_devices);
     case 'G':
       return print_summary(show_record_details(query), "entries", "shown");
     case 'D':
@@ -135,8 +193,8 @@ bool run_operation(const ConntrackArguments& arguments, const Query& query,
       return print_statistics(ClusterDirectory(query.directory).connect().get("/v1/status"),
                               query.format.is_json);
     default:
-      const EventCounts counts =
-          follow_events(query, event_mask, arguments.buffer_bytes, install_stop_signal_handler());
+      const EventCounts counts = follow_events(query, parsed.event_mask, arguments.buffer_bytes,
+                                               install_stop_signal_handler());
       if (counts.missed_count != 0) {
         print_summary(counts.missed_count, "events", "missed");
       }
@@ -164,20 +222,22 @@ bool run_conntrack(const ConntrackArguments& arguments, const std::filesystem::p
               {formats.contains("json"), formats.contains("extended"),
                formats.contains("timestamp") && operation == 'E', formats.contains("save"),
                formats.contains("id")}};
-  std::uint8_t event_mask = 0;
+  ParsedArguments parsed;
   try {
+    const std::string comment = parse_comment(arguments.words, creates_record);
+    parsed.default_devices = parse_default_devices(arguments);
     if (creates_record) {
-      query.filter.value = parse_record_arguments(arguments.filter, operation == 'I');
+      parsed.record = parse_record_arguments(arguments.filter, comment, operation == 'I');
     } else {
       query.filter =
           operation == 'G' ? parse_tuple_filter(arguments.filter) : parse_filter(arguments.filter);
     }
-    event_mask = parse_event_mask(arguments.event_mask);
+    parsed.event_mask = parse_event_mask(arguments.event_mask);
   } catch (const std::invalid_argument& error) {
     throw CLI::ValidationError(error.what());
   }
   raise_open_file_limit();
-  return run_operation(arguments, query, event_mask);
+  return run_operation(arguments, query, parsed);
 }
 
 void add_operations(CLI::App& command, ConntrackArguments& arguments) {
@@ -190,20 +250,29 @@ void add_operations(CLI::App& command, ConntrackArguments& arguments) {
   add_operation("-G,--get", "Show one tuple's record, with its owner, replica and rule");
   add_operation("-I,--create", "Create a record, if the policy admits it and it does not exist");
   add_operation("-A,--add", "The same as -I, but an existing record is no error");
-  group
-      ->add_option_function<std::string>(
-          "-R,--load-file",
-          [&arguments](const std::string& path) {
-            arguments.operation = 'R';
-            arguments.load_path = path;
-          },
-          "Create the matching records of a listing or of -o save; - is standard input")
-      ->type_name("FILE");
+  CLI::Option* load =
+      group
+          ->add_option_function<std::string>(
+              "-R,--load-file",
+              [&arguments](const std::string& path) {
+                arguments.operation = 'R';
+                arguments.load_path = path;
+              },
+              "Create the matching records of a listing or of -o save; - is standard input")
+          ->type_name("FILE");
   add_operation("-D,--delete", "Delete and print the matching records");
   add_operation("-F,--flush", "Delete every record");
   add_operation("-C,--count,--counter", "Print the number of records");
   add_operation("-S,--stats", "Print each service card's counters");
   CLI::Option* events = add_operation("-E,--event", "Print events until SIGINT or SIGTERM");
+  CLI::Option* dry_run =
+      command.add_flag("--dry-run", arguments.is_dry_run, "Only report what a load would reject")
+          ->needs(load);
+  command
+      .add_option("--policy", arguments.policy_path,
+                  "The policy of a dry run, which then needs no cluster")
+      ->type_name("FILE")
+      ->needs(dry_run);
   command.add_option("-e,--event-mask", arguments.event_mask, "List of NEW, UPDATES and DESTROY")
       ->capture_default_str()
       ->needs(events);
@@ -222,7 +291,7 @@ void register_conntrack_command(CLI::App& app, GlobalOptions& options) {
   CLI::App* command = app.add_subcommand(
       "conntrack", "List, load, delete and follow connections, with the options of conntrack(8)");
   add_operations(*command, *arguments);
-  command->add_option("TABLE")->check(CLI::IsMember({"conntrack"}));
+  command->add_option("TABLE", arguments->words, "conntrack, the only table");
   command->add_option("-o,--output", arguments->output_formats, "List of output formats")
       ->delimiter(',')
       ->allow_extra_args(false)
@@ -243,8 +312,10 @@ void register_conntrack_command(CLI::App& app, GlobalOptions& options) {
           ->group(group);
     }
   }
-  CLI::App* device_group = command->add_option_group("Original direction of created records");
+  CLI::App* device_group =
+      command->add_option_group("Original direction of created records that name no devices");
   add_device_pair_options(*device_group, arguments->devices);
+  add_input_sources_option(*device_group, arguments->input_sources);
   command->callback([arguments, device_group, &options] {
     const char operation = arguments->operation;
     if (device_group->count_all() != 0 && operation != 'I' && operation != 'A' &&

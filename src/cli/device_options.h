@@ -12,4 +12,13 @@ inline void add_device_pair_options(CLI::App& command, DevicePair& devices) {
   command.add_option("--oifgroup", devices.output_group, "The group of that device");
 }
 
+inline void add_input_sources_option(CLI::App& command, std::vector<std::string>& prefixes) {
+  command
+      .add_option("--input-sources", prefixes,
+                  "Swap the two devices for packets that are not from these prefixes")
+      ->type_name("PREFIX,...")
+      ->delimiter(',')
+      ->allow_extra_args(false);
+}
+
 }  // namespace flowring

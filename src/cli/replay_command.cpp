@@ -31,12 +31,7 @@ void print_summary(const ReplaySummary& summary) {
 
 void add_device_options(CLI::App& command, ReplayDevices& devices) {
   add_device_pair_options(command, devices);
-  command
-      .add_option("--input-sources", devices.input_sources,
-                  "Swap the two devices for packets that are not from these prefixes")
-      ->type_name("PREFIX,...")
-      ->delimiter(',')
-      ->allow_extra_args(false);
+  add_input_sources_option(command, devices.input_sources);
 }
 
 void run_replay(const ReplayArguments& arguments, const std::filesystem::path& cluster_directory) {

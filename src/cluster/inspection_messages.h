@@ -100,13 +100,14 @@ struct ScanRequest {
 };
 
 /// kScanReply. Followed by every matching record in `range`, a possibly empty prefix of the
-/// request's.
+/// request's, and then by the cluster's DevicePath values if there is a record.
 struct ScanReply {
   MessageHeader header{.type = MessageType::kScanReply};
   PositionRange range{};
   /// The owner of `range.end` according to the sender's log.
   NodeId next_owner = kNoNode;
-  std::uint64_t record_count = 0;
+  std::uint32_t record_count = 0;
+  std::uint32_t device_path_count = 0;
 };
 
 struct RuleSource {

@@ -37,7 +37,8 @@ struct RecordSummary {
   std::uint8_t status = 0;
   std::uint8_t ip_version = 0;
   RecordEvent event{};
-  std::uint8_t reserved = 0;
+  /// Indexes the device paths of the scan or load that has this record. Filters ignore it.
+  std::uint8_t device_path_id = 0;
 };
 static_assert(sizeof(RecordSummary) == 48);
 
@@ -64,8 +65,7 @@ struct RecordFilter {
     using Summary = RecordSummary;
     return matches_fields(&Summary::source_port, &Summary::destination_port, &Summary::zone,
                           &Summary::protocol, &Summary::state, &Summary::timeout_s,
-                          &Summary::status, &Summary::ip_version, &Summary::event,
-                          &Summary::reserved) &&
+                          &Summary::status, &Summary::ip_version, &Summary::event) &&
            matches_address(&Summary::source_address) &&
            matches_address(&Summary::destination_address);
   }
@@ -131,7 +131,7 @@ bool is_assured(const RecordSummary& replied_record) {
   }
 }
 
-/// `entry` must be a connection. Leaves `timeout_s` and `event` zero.
+/// `entry` must be a connection. Leaves `timeout_s`, `event` and `device_path_id` zero.
 template <typename Address>
 RecordSummary summarize_record(const Entry<Address>& entry, const Timeouts& timeouts) {
   const FlowKey<Address>& key = entry.key;

@@ -80,7 +80,8 @@ class FilterBuilder {
       parts.back().parse_number(UINT32_MAX);
       is_contradictory_ |= parts.front().parse_number(UINT32_MAX) != 0;
     });
-    filter_.value.reserved = is_contradictory_ ? 1 : 0;  // A bit outside the mask never matches.
+    // A bit outside the mask never matches.
+    filter_.value.event = is_contradictory_ ? RecordEvent::kNew : RecordEvent::kNone;
     return filter_;
   }
 

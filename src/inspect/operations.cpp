@@ -46,18 +46,21 @@ PositionRange get_position_range(FlowHash hash) {
   return {position, position + 1};
 }
 
-/// Calls `handle_records(const TableScan&)` whenever the scan has records. Returns their count.
+/// Calls `handle_records(const TableScan&, RecordFormatter&)` whenever the scan has records.
+/// Returns their count.
 template <typename Handler>
 std::uint64_t run_scan(ReaderEndpoint& endpoint, const ScanRequest& request,
-                       const Handler& handle_records) {
+                       const OutputFormat& format, const Handler& handle_records) {
   TableScan scan(request, endpoint.config.interface_cards, endpoint.transport);
   endpoint.attach_reader(scan);
   DutyCycle duty_cycle(endpoint.transport, scan);
+  RecordFormatter formatter(format);
   std::uint64_t record_count = 0;
   while (!scan.is_finished()) {
     duty_cycle.run_or_wait_until(TimePoint::max());
     if (!scan.get_records().empty()) {
-      handle_records(scan);
+      formatter.add_device_paths(scan.get_device_paths());
+      handle_records(scan, formatter);
       record_count += scan.get_records().size();
       scan.clear_records();
     }
@@ -101,9 +104,8 @@ TraceResult trace_steps(const std::filesystem::path& directory, PacketSteps<Addr
 
 std::uint64_t list_records(const Query& query) {
   ReaderEndpoint endpoint(query.directory);
-  RecordFormatter formatter(query.format);
-  return run_scan(endpoint, {.range = kWholeRing, .filter = query.filter},
-                  [&](const TableScan& scan) {
+  return run_scan(endpoint, {.range = kWholeRing, .filter = query.filter}, query.format,
+                  [&](const TableScan& scan, RecordFormatter& formatter) {
                     write_standard_output(formatter.format_records(scan.get_records()));
                   });
 }
@@ -130,19 +132,18 @@ std::uint64_t show_record_details(const Query& query) {
       });
   ScanRequest request{.range = get_position_range(hash), .filter = query.filter};
   request.header.flags = ScanRequest::kDetailsFlag;
-  RecordFormatter formatter(query.format);
-  return run_scan(endpoint, request, [&](const TableScan& scan) {
-    write_standard_output(
-        formatter.format_details(scan.get_records().front(), scan.get_details().value()));
-  });
+  return run_scan(
+      endpoint, request, query.format, [&](const TableScan& scan, RecordFormatter& formatter) {
+        write_standard_output(
+            formatter.format_details(scan.get_records().front(), scan.get_details().value()));
+      });
 }
 
 std::uint64_t delete_matching_records(const Query& query, bool is_printed) {
   ReaderEndpoint endpoint(query.directory);
   Client client(query.directory);
-  RecordFormatter formatter(query.format);
-  return run_scan(endpoint, {.range = kWholeRing, .filter = query.filter},
-                  [&](const TableScan& scan) {
+  return run_scan(endpoint, {.range = kWholeRing, .filter = query.filter}, query.format,
+                  [&](const TableScan& scan, RecordFormatter& formatter) {
                     run_record_commands(client, PacketKind::kDeleteRecord, scan.get_records());
                     if (is_printed) {
                       write_standard_output(formatter.format_records(scan.get_records()));

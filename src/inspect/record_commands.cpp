@@ -30,10 +30,21 @@ std::vector<Verdict> run_record_commands(Client& client, PacketKind kind,
   std::vector<bool> has_timed_out(records.size());
   std::vector<std::size_t> unsent_indexes(records.size());
   std::iota(unsent_indexes.rbegin(), unsent_indexes.rend(), 0);
+  const auto get_path_index = [&](std::size_t index) -> std::size_t {
+    return kind == PacketKind::kLoadRecord ? records[index].device_path_id : 0;
+  };
+  // A batch has one device path.
+  if (!std::ranges::is_sorted(unsent_indexes, {}, get_path_index)) {
+    std::ranges::stable_sort(unsent_indexes, {}, get_path_index);
+  }
+  std::size_t submitted_count = 0;
   const auto submit_command = [&](std::size_t index) {
-    return visit_descriptor(records[index], kind, [&](const auto& descriptor) {
-      return client.submit(index / kCommandsPerIngress, std::span(&descriptor, 1), index) == 1;
+    client.select_device_path(get_path_index(index));
+    const std::size_t count = visit_descriptor(records[index], kind, [&](const auto& descriptor) {
+      return client.submit(submitted_count / kCommandsPerIngress, std::span(&descriptor, 1), index);
     });
+    submitted_count += count;
+    return count == 1;
   };
 
   std::array<PacketResult, kMaxPendingCount> results;

@@ -34,7 +34,8 @@ auto visit_descriptor(const RecordSummary& record, PacketKind kind, Visitor&& vi
 /// Sends a kDeleteRecord or kLoadRecord for each of `records`, and returns their verdicts, which
 /// follow replication. A command is repeated if it times out, or is refused for another reason than
 /// a full table. Throws std::runtime_error if that keeps happening. A command that has timed out
-/// and then finds a record gets (accept, unknown).
+/// and then finds a record gets (accept, unknown). The `device_path_id` of a loaded record is a
+/// path index of `client`.
 std::vector<Verdict> run_record_commands(Client& client, PacketKind kind,
                                          std::span<const RecordSummary> records);
 

@@ -4,6 +4,7 @@
 #include <boost/container_hash/hash.hpp>
 #include <nlohmann/json.hpp>
 
+#include "inspect/device_fields.h"
 #include "inspect/line_writer.h"
 #include "inspect/names.h"
 #include "packet/packet_kind.h"
@@ -13,7 +14,7 @@ namespace flowring {
 namespace {
 
 /// Exceeds the longest line plus the overrun of a LineWriter.
-constexpr std::size_t kMaxLineSize = 512;
+constexpr std::size_t kMaxLineSize = 768;
 
 /// Appends the fields that follow the addresses of one direction.
 void append_transport_text(LineWriter& line, const RecordSummary& record, bool is_reply) {
@@ -85,7 +86,6 @@ std::uint32_t hash_tuple(const RecordSummary& record) {
   if (format.has_id) {
     line.append_parts(" id=", hash_tuple(record));
   }
-  line.append_parts("\n");
   return line;
 }
 
@@ -137,11 +137,10 @@ void append_transport_options(LineWriter& line, const RecordSummary& record,
     line.append_parts(protocol_name);
     append_transport_options(line, record, protocol_name);
   }
-  line.append_parts("\n");
   return line;
 }
 
-/// Appends all but the opening brace. No value needs escaping.
+/// Appends the members, without braces. No value needs escaping.
 [[gnu::flatten]] LineWriter append_json_line(LineWriter line, const RecordSummary& record) {
   if (record.event != RecordEvent::kNone) {
     line.append_parts(R"("event":")", find_name(kEventNames, record.event), "\",");
@@ -169,7 +168,7 @@ void append_transport_options(LineWriter& line, const RecordSummary& record,
   };
   line.append_parts(R"(,"zone":)", record.zone, R"(,"timeout_s":)", record.timeout_s);
   line.append_parts(R"(,"replied":)", format_flag(RecordSummary::kReplySeenFlag));
-  line.append_parts(R"(,"assured":)", format_flag(RecordSummary::kAssuredFlag), "}\n");
+  line.append_parts(R"(,"assured":)", format_flag(RecordSummary::kAssuredFlag));
   return line;
 }
 
@@ -185,6 +184,15 @@ std::string format_line_prefix(const OutputFormat& format,
 
 }  // namespace
 
+void RecordFormatter::add_device_paths(std::span<const DevicePath> paths) {
+  while (device_fields_.size() < paths.size()) {
+    const std::string fields = format_device_fields(paths[device_fields_.size()], format_.is_json);
+    // conntrack(8) rejects an unknown option, but ignores words that are no options.
+    const bool is_comment = format_.is_command && !format_.is_json && !fields.empty();
+    device_fields_.push_back(is_comment ? " #" + fields : fields);
+  }
+}
+
 std::string_view RecordFormatter::format_records(
     std::span<const RecordSummary> records, std::chrono::system_clock::time_point receive_time) {
   buffer_.resize(std::max(buffer_.size(), records.size() * kMaxLineSize));
@@ -198,6 +206,13 @@ std::string_view RecordFormatter::format_records(
       line = format_.is_command ? append_command_line(line, record)
                                 : append_text_line(line, record, format_);
     }
+    if (record.device_path_id < device_fields_.size()) {
+      line.append_parts(device_fields_[record.device_path_id]);
+    }
+    if (format_.is_json) {
+      line.append_parts("}");
+    }
+    line.append_parts("\n");
   }
   return {buffer_.data(), line.get_end()};
 }

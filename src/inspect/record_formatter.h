@@ -19,7 +19,7 @@ struct OutputFormat {
   bool has_timestamp = false;
   /// A text line holds the options of the command that recreates the record or repeats the event.
   bool is_command = false;
-  /// A text line ends with a hash of its tuple.
+  /// A text line has a hash of its tuple.
   bool has_id = false;
 };
 
@@ -27,6 +27,10 @@ struct OutputFormat {
 class RecordFormatter {
  public:
   explicit RecordFormatter(const OutputFormat& format) : format_(format) {}
+
+  /// `paths` must start with those of the previous call. A record has no devices unless its
+  /// `device_path_id` indexes them.
+  void add_device_paths(std::span<const DevicePath> paths);
 
   /// The result is valid until the next call.
   std::string_view format_records(std::span<const RecordSummary> records,
@@ -37,6 +41,8 @@ class RecordFormatter {
 
  private:
   OutputFormat format_;
+  /// The end of a record's line, by `device_path_id`.
+  std::vector<std::string> device_fields_;
   std::vector<char> buffer_;
 };
 

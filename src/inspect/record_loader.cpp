@@ -5,12 +5,13 @@
 #include <atomic>
 #include <future>
 #include <mutex>
+#include <utility>
 
 #include <fmt/core.h>
 
 #include "base/text_file.h"
+#include "inspect/device_fields.h"
 #include "inspect/record_commands.h"
-#include "inspect/record_parser.h"
 #include "transport/file_descriptor.h"
 
 namespace flowring {
@@ -24,7 +25,8 @@ constexpr std::uint64_t kMaxReportedLineCount = 10;
 constexpr Verdict kCreatedVerdict = make_verdict(Action::kAccept, Reason::kNew);
 
 /// Returns an empty string if `record` is in the table as requested.
-std::string describe_rejection(const RecordSummary& record, Verdict verdict) {
+std::string describe_rejection(const RecordSummary& record, const DevicePath& path,
+                               Verdict verdict) {
   if (get_action(verdict) == Action::kAccept) {
     if (verdict == kCreatedVerdict || record.event != RecordEvent::kNew) {
       return "";
@@ -33,9 +35,14 @@ std::string describe_rejection(const RecordSummary& record, Verdict verdict) {
                ? "the record already exists; an attempt that timed out may have created it"
                : "the record already exists";
   }
-  return get_reason(verdict) == Reason::kPolicy
-             ? "the policy denies the record's original direction"
-             : fmt::format("the record was refused: {}", to_string(get_reason(verdict)));
+  if (get_reason(verdict) != Reason::kPolicy) {
+    return fmt::format("the record was refused: {}", to_string(get_reason(verdict)));
+  }
+  return "the policy denies the record's original direction" +
+         (path == kUnnamedDevicePath
+              ? " without devices; if its rules need them, add --iifname, --oifname, --iifgroup or "
+                "--oifgroup, and --input-sources for both sides"
+              : " with" + format_device_fields(path, false));
 }
 
 /// A prefix of a line can describe another record, so a line without a line feed is an error.
@@ -113,16 +120,17 @@ class BlockReader {
 /// Several threads call load_blocks(), so one parses while another waits for the cards.
 class FileLoader {
  public:
-  FileLoader(const std::filesystem::path& path, const RecordFilter& filter)
-      : reader_(path), filter_(filter) {}
+  FileLoader(const std::filesystem::path& path, const RecordFilter& filter,
+             const DefaultDevices& default_devices)
+      : reader_(path), filter_(filter), default_devices_(default_devices) {}
 
-  void load_blocks(const std::function<Client()>& connect_client) try {
-    Client client = connect_client();
+  void load_blocks(const LoadTargetFactory& make_target) try {
+    const std::unique_ptr<LoadTarget> target = make_target();
     std::string block;
     std::vector<std::string_view> lines;
     do {
       const std::uint64_t first_line_number = reader_.read_lines(block, lines);
-      load_lines(client, lines, first_line_number);
+      load_lines(*target, lines, first_line_number);
     } while (!lines.empty());
   } catch (...) {
     reader_.stop_reading();
@@ -132,16 +140,17 @@ class FileLoader {
   LoadCounts get_counts() const { return {created_count_, existing_count_, rejected_count_}; }
 
  private:
-  void load_lines(Client& client, std::span<const std::string_view> lines,
+  void load_lines(LoadTarget& target, std::span<const std::string_view> lines,
                   std::uint64_t line_number) {
     std::vector<RecordSummary> records;
     std::vector<std::uint64_t> line_numbers;
     records.reserve(lines.size());
     for (const std::string_view line : lines) {
       try {
-        const std::optional<RecordSummary> record = parse_record_line(remove_line_feed(line));
-        if (record && filter_.matches_record(*record)) {
-          records.push_back(*record);
+        const std::optional<ListedRecord> record = parse_record_line(remove_line_feed(line));
+        if (record && filter_.matches_record(record->summary)) {
+          records.emplace_back(record->summary).device_path_id =
+              target.find_or_add_path(default_devices_.select_path(*record));
           line_numbers.push_back(line_number);
         }
       } catch (const std::invalid_argument& error) {
@@ -150,11 +159,11 @@ class FileLoader {
       ++line_number;
     }
 
-    const std::vector<Verdict> verdicts =
-        run_record_commands(client, PacketKind::kLoadRecord, records);
+    const std::vector<Verdict> verdicts = target.load_records(records);
     LoadCounts counts;
     for (std::size_t index = 0; index < records.size(); ++index) {
-      const std::string rejection = describe_rejection(records[index], verdicts[index]);
+      const std::string rejection = describe_rejection(
+          records[index], target.get_paths()[records[index].device_path_id], verdicts[index]);
       if (rejection.empty()) {
         ++(verdicts[index] == kCreatedVerdict ? counts.created_count : counts.existing_count);
       } else {
@@ -173,6 +182,7 @@ class FileLoader {
 
   BlockReader reader_;
   const RecordFilter filter_;
+  const DefaultDevices& default_devices_;
   std::atomic<std::uint64_t> created_count_ = 0;
   std::atomic<std::uint64_t> existing_count_ = 0;
   std::atomic<std::uint64_t> rejected_count_ = 0;
@@ -180,9 +190,27 @@ class FileLoader {
 
 }  // namespace
 
-LoadCounts load_record(Client& client, const RecordSummary& record) {
-  const Verdict verdict = run_record_commands(client, PacketKind::kLoadRecord, {&record, 1})[0];
-  if (const std::string rejection = describe_rejection(record, verdict); !rejection.empty()) {
+DevicePath DefaultDevices::select_path(const ListedRecord& record) const {
+  if (record.devices != kUnnamedDevicePath) {
+    return record.devices;
+  }
+  const auto has_input_source = [&](const auto& descriptor) {
+    return input_sources.contains_address(descriptor.source_address);
+  };
+  return input_sources.is_empty() ||
+                 visit_descriptor(record.summary, PacketKind::kData, has_input_source)
+             ? path
+             : DevicePath{path.output, path.input};
+}
+
+LoadCounts load_record(LoadTarget& target, const ListedRecord& record,
+                       const DefaultDevices& default_devices) {
+  const DevicePath path = default_devices.select_path(record);
+  RecordSummary summary = record.summary;
+  summary.device_path_id = target.find_or_add_path(path);
+  const Verdict verdict = target.load_records({&summary, 1})[0];
+  if (const std::string rejection = describe_rejection(summary, path, verdict);
+      !rejection.empty()) {
     throw std::runtime_error(rejection);
   }
   return verdict == kCreatedVerdict ? LoadCounts{.created_count = 1}
@@ -190,12 +218,13 @@ LoadCounts load_record(Client& client, const RecordSummary& record) {
 }
 
 LoadCounts load_record_file(const std::filesystem::path& path, const RecordFilter& filter,
-                            const std::function<Client()>& connect_client) {
-  FileLoader loader(path, filter);
+                            const DefaultDevices& default_devices,
+                            const LoadTargetFactory& make_target) {
+  FileLoader loader(path, filter, default_devices);
   std::vector<std::future<void>> threads(
       std::clamp(std::thread::hardware_concurrency() / 2, 1U, kMaxThreadCount));
   for (std::future<void>& thread : threads) {
-    thread = std::async(std::launch::async, [&] { loader.load_blocks(connect_client); });
+    thread = std::async(std::launch::async, [&] { loader.load_blocks(make_target); });
   }
   for (std::future<void>& thread : threads) {
     thread.get();

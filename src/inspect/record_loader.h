@@ -3,10 +3,20 @@
 #include <filesystem>
 #include <functional>
 
-#include "conntrack/record_summary.h"
-#include "flowring/client.h"
+#include "base/address_prefixes.h"
+#include "inspect/load_target.h"
+#include "inspect/record_parser.h"
 
 namespace flowring {
+
+/// The devices of the records that name none.
+struct DefaultDevices {
+  DevicePath select_path(const ListedRecord& record) const;
+
+  DevicePath path;
+  /// If there are any, a record from another source has the devices of `path` swapped.
+  AddressPrefixes input_sources;
+};
 
 struct LoadCounts {
   std::uint64_t created_count = 0;
@@ -15,15 +25,19 @@ struct LoadCounts {
   std::uint64_t rejected_count = 0;
 };
 
-/// Returns once the record is on its owner and its replicas. Throws std::runtime_error with the
-/// reason if it is rejected.
-LoadCounts load_record(Client& client, const RecordSummary& record);
+/// Returns once `target` has the record. Throws std::runtime_error with the reason if it is
+/// rejected.
+LoadCounts load_record(LoadTarget& target, const ListedRecord& record,
+                       const DefaultDevices& default_devices);
+
+using LoadTargetFactory = std::function<std::unique_ptr<LoadTarget>()>;
 
 /// Loads the records of `path`, or of standard input for "-", that match `filter`. A rejected line
 /// does not stop the others; the first few are reported on standard error. Each thread calls
-/// `connect_client` once. Throws std::runtime_error if the file is unreadable or is not text, or
-/// the cluster does not answer.
+/// `make_target` once. Throws std::runtime_error if the file is unreadable or is not text, and as
+/// LoadTarget does.
 LoadCounts load_record_file(const std::filesystem::path& path, const RecordFilter& filter,
-                            const std::function<Client()>& connect_client);
+                            const DefaultDevices& default_devices,
+                            const LoadTargetFactory& make_target);
 
 }  // namespace flowring

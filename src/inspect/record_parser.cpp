@@ -4,9 +4,10 @@
 
 #include <fmt/core.h>
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <nlohmann/json.hpp>
 
 #include "base/text_file.h"
-#include "inspect/argument.h"
+#include "inspect/device_fields.h"
 
 namespace flowring {
 namespace {
@@ -30,6 +31,10 @@ enum Field : std::uint8_t {
   kStatus,
   kZone,
   kTimeout,
+  kInputName,
+  kInputGroup,
+  kOutputName,
+  kOutputGroup,
   kIgnored,
 };
 
@@ -76,6 +81,29 @@ constexpr NamedValue kListingFields[] = {
     {"id=", kIcmpId},         {"type=", kIcmpType},
     {"code=", kIcmpCode},     {"zone=", kZone},
     {"zone-orig=", kZone},    {"zone-reply=", kZone},
+};
+
+constexpr NamedValue kDeviceFields[] = {{"iifname=", kInputName},
+                                        {"iifgroup=", kInputGroup},
+                                        {"oifname=", kOutputName},
+                                        {"oifgroup=", kOutputGroup}};
+
+constexpr NamedValue kJsonFields[] = {
+    {"source_address", kSource},
+    {"destination_address", kDestination},
+    {"source_port", kSourcePort},
+    {"destination_port", kDestinationPort},
+    {"icmp_id", kIcmpId},
+    {"icmp_type", kIcmpType},
+    {"icmp_code", kIcmpCode},
+    {"protocol_number", kProtocol},
+    {"state", kState},
+    {"zone", kZone},
+    {"timeout_s", kTimeout},
+    {"iifname", kInputName},
+    {"iifgroup", kInputGroup},
+    {"oifname", kOutputName},
+    {"oifgroup", kOutputGroup},
 };
 
 constexpr NamedValue kCommandNames[] = {{"-A", RecordEvent::kNone},
@@ -128,7 +156,15 @@ std::string_view take_word(std::string_view& line) {
   return {begin, end};
 }
 
-/// Collects the text of a record's fields from either syntax, and then converts it.
+/// Returns the field whose name starts `word`, which must not be empty, or nullptr.
+const NamedValue* find_prefix_field(std::span<const NamedValue> fields, std::string_view word) {
+  const auto found = std::ranges::find_if(fields, [&](const NamedValue& field) {
+    return word[0] == field.name[0] && word.starts_with(field.name);
+  });
+  return found == fields.end() ? nullptr : &*found;
+}
+
+/// Collects the text of a record's fields from any syntax, and then converts it.
 class RecordBuilder {
  public:
   void add_option(std::string_view name, std::string_view text) {
@@ -146,7 +182,43 @@ class RecordBuilder {
     }
   }
 
-  RecordSummary build_record(RecordEvent event) const {
+  /// Only the words that name devices count.
+  void add_comment(std::string_view comment) {
+    for (std::string_view word = take_word(comment); !word.empty(); word = take_word(comment)) {
+      add_device_word(word);
+    }
+  }
+
+  /// Replaces each number of `object` with its text. `object` must outlive the builder.
+  void add_json_object(nlohmann::json& object) {
+    is_json_ = true;
+    if (object.contains("event")) {
+      throw std::invalid_argument("the line is an event, not a record of a listing");
+    }
+    for (const auto& [name, field] : kJsonFields) {
+      if (const auto value = object.find(name); value != object.end()) {
+        if (value->is_number()) {
+          *value = value->dump();
+        }
+        Argument{"member", name}.check_condition(value->is_string(), "must be a string or number");
+        texts_[field] = value->get_ref<const std::string&>();
+      }
+    }
+    for (const auto& [name, flags] :
+         {std::pair("replied", RecordSummary::kReplySeenFlag), {"assured", kAssuredStatus}}) {
+      Argument{"member", name}.check_condition(object[name].is_boolean(), "must be true or false");
+      listed_status_ |= object[name].get<bool>() ? flags : 0;
+    }
+  }
+
+  ListedRecord build_record(RecordEvent event) const {
+    return {build_summary(event),
+            {parse_device({"iifname", texts_[kInputName]}, {"iifgroup", texts_[kInputGroup]}),
+             parse_device({"oifname", texts_[kOutputName]}, {"oifgroup", texts_[kOutputGroup]})}};
+  }
+
+ private:
+  RecordSummary build_summary(RecordEvent event) const {
     RecordSummary record{.event = event};
     const Argument source = get_endpoint(kSource, kReplyDestination);
     const Argument destination = get_endpoint(kDestination, kReplySource);
@@ -171,33 +243,40 @@ class RecordBuilder {
     return record;
   }
 
- private:
   bool has_field(unsigned field) const { return !texts_[field].empty(); }
 
   Argument get_argument(Field field) const {
-    const std::string_view name = find_name(kOptionFields, field).substr(is_listing_ ? 2 : 0);
+    const std::string_view name = is_json_
+                                      ? find_name(kJsonFields, field)
+                                      : find_name(kOptionFields, field).substr(is_listing_ ? 2 : 0);
     if (!has_field(field)) {
       throw std::invalid_argument(fmt::format("{} is missing", name));
     }
     return {name, texts_[field]};
   }
 
+  void add_device_word(std::string_view word) {
+    if (const NamedValue* field = find_prefix_field(kDeviceFields, word)) {
+      texts_[field->value] = word.substr(field->name.size());
+      Argument{"word", word}.check_condition(has_field(field->value), "requires a value");
+    }
+  }
+
   /// Other words, such as counters and marks, have no equivalent in a record.
   void add_listing_word(std::string_view word) {
-    for (const auto& [prefix, field] : kListingFields) {
-      if (word.starts_with(prefix)) {
-        // `-o id` prints a third `id=`.
-        const unsigned index = field + (field <= kIcmpId && has_field(field) ? 1 : 0);
-        texts_[index] = has_field(index) ? texts_[index] : word.substr(prefix.size());
-        return;
-      }
-    }
-    if (word == "[UNREPLIED]") {
+    if (const NamedValue* named = find_prefix_field(kListingFields, word)) {
+      // `-o id` prints a third `id=`.
+      const unsigned field = named->value;
+      const unsigned index = field + (field <= kIcmpId && has_field(field) ? 1 : 0);
+      texts_[index] = has_field(index) ? texts_[index] : word.substr(named->name.size());
+    } else if (word == "[UNREPLIED]") {
       listed_status_ = 0;
     } else if (word == "[ASSURED]") {
       listed_status_ = kAssuredStatus;
     } else if (!has_field(kSource)) {
       texts_[word[0] <= '9' ? kTimeout : kState] = word;
+    } else {
+      add_device_word(word);
     }
   }
 
@@ -264,6 +343,7 @@ class RecordBuilder {
 
   std::array<std::string_view, kIgnored + 1> texts_;
   bool is_listing_ = false;
+  bool is_json_ = false;
   std::uint8_t listed_status_ = 0;
 };
 
@@ -271,15 +351,17 @@ class RecordBuilder {
 
 std::span<const FilterOption> get_record_options() { return kRecordOptions; }
 
-RecordSummary parse_record_arguments(const FilterArguments& arguments, bool is_exclusive) {
+ListedRecord parse_record_arguments(const FilterArguments& arguments, std::string_view comment,
+                                    bool is_exclusive) {
   RecordBuilder builder;
   for (const auto& [name, text] : arguments) {
     builder.add_option(name, text);
   }
+  builder.add_comment(comment);
   return builder.build_record(is_exclusive ? RecordEvent::kNew : RecordEvent::kNone);
 }
 
-std::optional<RecordSummary> parse_record_line(std::string_view line) {
+std::optional<ListedRecord> parse_record_line(std::string_view line) {
   check_line_ending(line);
   const std::string_view first_word = take_word(line);
   if (first_word.empty() || first_word[0] == '#' ||
@@ -288,16 +370,25 @@ std::optional<RecordSummary> parse_record_line(std::string_view line) {
     return std::nullopt;
   }
   RecordBuilder builder;
+  if (first_word[0] == '{') {
+    auto object = nlohmann::json::parse(first_word.begin(), line.end(), nullptr, false);
+    if (!object.is_object()) {
+      throw std::invalid_argument("the line is not one complete JSON object");
+    }
+    builder.add_json_object(object);
+    return builder.build_record(RecordEvent::kNone);
+  }
   if (first_word[0] == '-') {
     const RecordEvent event{Argument{"operation", first_word}.parse_name(kCommandNames)};
     for (std::string_view name = take_word(line); !name.empty() && name[0] != '#';
          name = take_word(line)) {
       builder.add_option(name, take_word(line));
     }
+    builder.add_comment(line);
     return builder.build_record(event);
   }
   Argument{"word", first_word}.check_condition(first_word[0] >= 'a' && first_word[0] <= 'z',
-                                               "starts no line of a text listing or of -o save");
+                                               "starts no line of a listing or of -o save");
   if (first_word == "ipv4" || first_word == "ipv6") {
     take_word(line);  // The family's number.
     take_word(line);  // The protocol's name.

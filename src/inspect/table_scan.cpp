@@ -33,6 +33,7 @@ void TableScan::handle_card_message(NodeId card, MessageType type, ByteReader re
     return;
   }
   const auto records = reader.read_array<RecordSummary>(reply->record_count);
+  const auto paths = reader.read_array<DevicePath>(reply->device_path_count);
   // After one reply has advanced the cursor, the replies to repeated requests match no cursor.
   const auto cursor = std::find_if(cursors_.begin(), cursors_.end(), [&](const Cursor& candidate) {
     return candidate.range.begin == reply->range.begin;
@@ -55,6 +56,9 @@ void TableScan::handle_card_message(NodeId card, MessageType type, ByteReader re
 
   progress_timer_.record_progress();
   records_.insert(records_.end(), records.begin(), records.end());
+  if (paths.size() > device_paths_.size()) {
+    device_paths_.assign(paths.begin(), paths.end());  // The cluster only appends to its list.
+  }
   if ((request_.header.flags & ScanRequest::kCountFlag) != 0) {
     // A card of an earlier release ignores the flag, and sends the records.
     const auto* count = reader.read_value<std::uint64_t>();

@@ -21,6 +21,8 @@ class TableScan final : public ClusterReader {
   /// Returns the records received since the last clear_records(). Call both after every duty cycle.
   std::span<const RecordSummary> get_records() const { return records_; }
   void clear_records() { records_.clear(); }
+  /// Indexed by the records' `device_path_id`.
+  std::span<const DevicePath> get_device_paths() const { return device_paths_; }
 
   /// Set once a record has arrived, if the request has ScanRequest::kDetailsFlag.
   const std::optional<RecordDetails>& get_details() const { return details_; }
@@ -49,6 +51,7 @@ class TableScan final : public ClusterReader {
   std::minstd_rand random_engine_;
   ProgressTimer progress_timer_;
   std::vector<RecordSummary> records_;
+  std::vector<DevicePath> device_paths_;
   std::optional<RecordDetails> details_;
   std::optional<PacketTrace> trace_;
   std::uint64_t counted_record_count_ = 0;

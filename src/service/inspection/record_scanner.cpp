@@ -49,13 +49,15 @@ void RecordScanner::answer_request(const QueuedRequest& queued, TimePoint now) {
   const RingPosition end = scan_positions(queued.request, now);
   const auto next_id =
       static_cast<PartitionId>(end / kPositionsPerPartition % store_.get_partition_count());
+  const auto paths = records_.empty() ? std::span<const DevicePath>() : state_.get_device_paths();
   const ScanReply reply{.range = {queued.request.range.begin, end},
                         .next_owner = state_.get_assignment(next_id).owner.holder,
-                        .record_count = records_.size()};
+                        .record_count = static_cast<std::uint32_t>(records_.size()),
+                        .device_path_count = static_cast<std::uint32_t>(paths.size())};
   // If the link has no room, the reader repeats its request.
   sink_.send_message(
       queued.reader, Channel::kData,
-      {to_bytes(reply), std::as_bytes(std::span(records_)),
+      {to_bytes(reply), std::as_bytes(std::span(records_)), std::as_bytes(paths),
        details_ ? to_bytes(*details_) : ByteSpan{}, trace_ ? to_bytes(*trace_) : ByteSpan{},
        counted_record_count_ ? to_bytes(*counted_record_count_) : ByteSpan{}});
 }
@@ -101,7 +103,8 @@ RingPosition RecordScanner::scan_positions(const ScanRequest& request, TimePoint
     const std::size_t previous_record_count = records_.size();
     scan_table(*partition, ipv4_filter, {position, end}, request, now);
     scan_table(*partition, ipv6_filter, {position, end}, request, now);
-    if (records_.size() > kMaxRecordsPerMessage) {
+    static_assert(sizeof(DevicePath) <= sizeof(RecordSummary));
+    if (records_.size() + state_.get_device_paths().size() > kMaxRecordsPerMessage) {
       records_.resize(previous_record_count);
       entry_budget /= 2;
       continue;
@@ -146,7 +149,9 @@ template <typename Address>
     details_ = make_details(partition.get_id());
     details_->rule = describe_rule(*rules.policy, find_admitting_rule(entry, rules), true);
   }
-  records_.emplace_back(summary).timeout_s = remaining_ms / 1000;
+  RecordSummary& record = records_.emplace_back(summary);
+  record.timeout_s = remaining_ms / 1000;
+  record.device_path_id = static_cast<std::uint8_t>(entry.device_path_id);
 }
 
 void RecordScanner::trace_packet(const Partition& partition, const TraceRequest& trace,

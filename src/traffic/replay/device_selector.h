@@ -1,11 +1,6 @@
 #pragma once
 
-#include <utility>
-#include <vector>
-
-#include <boost/asio/ip/network_v4.hpp>
-#include <boost/asio/ip/network_v6.hpp>
-
+#include "base/address_prefixes.h"
 #include "flowring/client.h"
 #include "traffic/replay/replay.h"
 
@@ -29,8 +24,7 @@ class DeviceSelector {
   bool has_input_source(const ParsedPacket& packet) const;
 
   Client& client_;
-  std::vector<boost::asio::ip::network_v4> ipv4_sources_;
-  std::vector<boost::asio::ip::network_v6> ipv6_sources_;
+  AddressPrefixes input_sources_;
   std::size_t forward_index_ = 0;
   std::size_t reverse_index_ = 0;
 };

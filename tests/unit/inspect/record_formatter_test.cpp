@@ -8,9 +8,12 @@
 namespace flowring {
 namespace {
 
-std::string format_record(const RecordSummary& record, const OutputFormat& format = {}) {
+std::string format_record(const RecordSummary& record, const OutputFormat& format = {},
+                          const DevicePath& path = {}) {
   const std::chrono::system_clock::time_point time(std::chrono::microseconds(1799382104'013619));
-  return std::string(RecordFormatter(format).format_records({&record, 1}, time));
+  RecordFormatter formatter(format);
+  formatter.add_device_paths({&path, 1});
+  return std::string(formatter.format_records({&record, 1}, time));
 }
 
 RecordSummary make_record(std::uint8_t protocol) {
@@ -53,10 +56,12 @@ TEST(RecordFormatter, longest_line_leaves_room_for_the_overrun) {
   bytes.fill(UINT8_MAX);
   auto record = std::bit_cast<RecordSummary>(bytes);
   record.status = RecordSummary::kAssuredFlag;
+  record.device_path_id = 0;
+  const Device device = make_device(std::string(kMaxDeviceNameLength, ' '), kMaxDeviceGroup);
   for (unsigned protocol = 0; protocol <= UINT8_MAX; ++protocol) {
     record.protocol = static_cast<std::uint8_t>(protocol);
     for (const bool is_json : {false, true}) {
-      EXPECT_LE(format_record(record, {is_json, true, true}).size(), 512 - 48);
+      EXPECT_LE(format_record(record, {is_json, true, true}, {device, device}).size(), 768 - 48);
     }
   }
 }

@@ -8,8 +8,10 @@ namespace flowring {
 namespace {
 
 std::string convert_line(std::string_view line, const OutputFormat& format = {.is_command = true}) {
-  const RecordSummary record = parse_record_line(line).value();
-  return std::string(RecordFormatter(format).format_records({&record, 1}));
+  const ListedRecord record = parse_record_line(line).value();
+  RecordFormatter formatter(format);
+  formatter.add_device_paths({&record.devices, 1});
+  return std::string(formatter.format_records({&record.summary, 1}));
 }
 
 constexpr std::string_view kTcpLine =
@@ -40,13 +42,30 @@ TEST(RecordParser, reads_the_lines_of_linux_and_of_each_output_format) {
     EXPECT_THAT(command, testing::HasSubstr(expected_text));
     EXPECT_EQ(convert_line(command), command);
     EXPECT_EQ(convert_line(convert_line(line, {.is_extended = true})), command);
+    EXPECT_EQ(convert_line(convert_line(line, {.is_json = true})), command);
+  }
+}
+
+TEST(RecordParser, each_format_keeps_any_device_name_in_one_word) {
+  const std::string line = std::string(kTcpLine) + " oifgroup=0 iifname=a%20src%3D%22%5c%25%FF#";
+  const DevicePath expected_path{make_device("a src=\"\\%\xFF#", kNoDeviceGroup),
+                                 make_device("", 0)};
+  const std::pair<OutputFormat, std::string> cases[] = {
+      {{}, " mark=0 use=1 iifname=a%20src%3D%22%5C%25%FF# oifgroup=0\n"},
+      {{.is_command = true}, " FIN_WAIT # iifname=a%20src%3D%22%5C%25%FF# oifgroup=0\n"},
+      {{.is_json = true}, ",\"iifname\":\"a%20src%3D%22%5C%25%FF#\",\"oifgroup\":0}\n"},
+  };
+  for (const auto& [format, expected_suffix] : cases) {
+    const std::string output = convert_line(line, format);
+    EXPECT_THAT(output, testing::EndsWith(expected_suffix));
+    EXPECT_EQ(parse_record_line(output).value().devices, expected_path);
   }
 }
 
 TEST(RecordParser, status_filter_matches_only_assured_lines) {
   const RecordFilter filter = parse_filter({{"--status", "ASSURED"}});
   const auto matches_line = [&](std::string_view line) {
-    return filter.matches_record(parse_record_line(line).value());
+    return filter.matches_record(parse_record_line(line).value().summary);
   };
   EXPECT_TRUE(matches_line(std::string(kTcpLine) + " [ASSURED]"));
   EXPECT_TRUE(matches_line("-A -t 9 -u SEEN_REPLY,ASSURED -s ::1 -d ::2 -p 50"));
@@ -72,7 +91,17 @@ TEST(RecordParser, error_names_the_cause) {
   const std::pair<std::string_view, std::string_view> cases[] = {
       {"udp 17 9 src=::1 dst=::2 sport=1 dport=2 src=::2 dst=::3 sport=2 dport=1", "no NAT"},
       {"udp 17 9 src=::1 dst=::2 sport=1 dport=2 src=::2 dst=::1 sport=2 dport=5", "no NAT"},
-      {R"({"family":"ipv4"})", "starts no line of a text listing"},
+      {"<flow>", "starts no line of a listing"},
+      {R"({"family":"ipv4")", "not one complete JSON object"},
+      {R"({"event":"NEW"})", "is an event"},
+      {R"({"zone":[1]})", "'zone' must be a string or number"},
+      {R"({"replied":1})", "'replied' must be true or false"},
+      {R"({"replied":true,"assured":true})", "source_address is missing"},
+      {"-A -s ::1 -d ::2 -p 50 -t 1 # iifname=", "'iifname=' requires a value"},
+      {"-A -s ::1 -d ::2 -p 50 -t 1 # iifname=0123456789abcdef", "exceeds 15 bytes"},
+      {"-A -s ::1 -d ::2 -p 50 -t 1 # iifname=a%2", "two hexadecimal digits"},
+      {"-A -s ::1 -d ::2 -p 50 -t 1 # oifname=a%00", "null character"},
+      {"-A -s ::1 -d ::2 -p 50 -t 1 # oifgroup=2147483648", "oifgroup '2147483648' must be"},
       {"# comment\r-A -s ::1 -d ::2 -p 50 -t 1\r", "line ending"},
       {"-D -s ::1", "operation '-D' must be one of -A"},
       {"-A -s ::1 -d ::2 -p 50", "--timeout is missing"},
