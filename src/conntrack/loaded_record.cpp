@@ -17,9 +17,10 @@ std::optional<RecordValue> make_loaded_value(LoadedRecord record, std::uint8_t p
     if (!is_tcp_state(listed_state)) {
       return std::nullopt;
     }
-    // No FIN flag is set, since a listing does not say who closed. That gives the longer timeout.
+    // No FIN flag is set, since a listing does not say who closed.
     is_reply_seen |= value.state != kSynSent && value.state != kClosed;
     value.shared_flags = value.state == kSynSent2 ? tcp_flags::kSimultaneousOpen : 0;
+    value.shared_flags |= follows_second_fin(value.state) ? tcp_flags::kLoadedClosed : 0;
     // Only a connection that has survived an RST is listed as an assured CLOSE with a longer time.
     if (value.state == kClosed && record.is_assured != 0 &&
         std::uint32_t{record.timeout_s} * 1000 >

@@ -159,6 +159,8 @@ RecordSummary summarize_record(const Entry<Address>& entry, const Timeouts& time
     summary.state = make_record_state(get_sctp_state(value.state));
   } else if (value.state == RecordState::kUnreplied && key.protocol == ip_protocol::kTcp) {
     summary.state = is_aborted_pickup(value) ? RecordState::kClosed : RecordState::kEstablished;
+  } else if (follows_second_fin(value.state) && !is_fully_closed(value)) {
+    summary.state = RecordState::kCloseWait;  // A load takes those states for closed.
   }
   return summary;
 }

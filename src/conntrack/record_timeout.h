@@ -24,8 +24,7 @@ inline std::uint32_t get_state_timeout_ms(const FlowKey<Address>& key, const Rec
     return default_ms;
   };
 
-  if (value.state == RecordState::kEstablished ||
-      (has_unverified_reset(value) && (value.shared_flags & tcp_flags::kFinSeenPair) == 0)) {
+  if (value.state == RecordState::kEstablished || is_open_after_reset(value)) {
     return apply_override(timeouts.tcp_established_ms);
   }
   if (is_sctp_state(value.state)) {

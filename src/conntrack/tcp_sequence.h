@@ -19,6 +19,9 @@ inline constexpr std::uint8_t kSimultaneousOpen = 0x10;
 /// decided as in kClosed, but the record keeps the timeout of an open connection, unless it also
 /// has kProvisionalReset.
 inline constexpr std::uint8_t kUnverifiedReset = 0x10;
+/// Only in kLastAck and kTimeWait: a listing had the state, so both sides have sent a FIN. The FIN
+/// flags count only those since the load, which may belong to the tuple's next connection.
+inline constexpr std::uint8_t kLoadedClosed = 0x10;
 /// The last packet was a SYN that left the state unchanged. A SYN-ACK now restarts the connection.
 inline constexpr std::uint8_t kLastWasIgnoredSyn = 0x20;
 /// The last packet was an RST in the original direction. A SYN now reuses the tuple.
@@ -32,6 +35,8 @@ inline constexpr std::uint8_t kAckCurrentPair = 0x03;
 inline constexpr std::uint8_t kLastWasChallengeAck = 0x08;
 /// Only in kClosed: no FIN preceded the RST, so as in Linux, a SYN does not reuse the tuple.
 inline constexpr std::uint8_t kFinsFollowReset = 0x08;
+/// Only in kClosed without a FIN flag: a listing had the connection as half-closed.
+inline constexpr std::uint8_t kLoadedHalfClosed = 0x08;
 /// Only in kEstablished: the replicas have the current `max_ack` of both directions, so it stays
 /// current after a failover. The first advance is a write that clears the flag.
 inline constexpr std::uint8_t kAcksSaved = RecordValue::kFixedAckFlag;
@@ -71,11 +76,23 @@ inline bool is_aborted_pickup(const RecordValue& value) {
          (value.shared_flags & tcp_flags::kLastWasOriginalReset) != 0;
 }
 
+/// Returns true for the states that follow a second FIN, which may be a retransmission.
+constexpr bool follows_second_fin(RecordState state) {
+  return state == RecordState::kLastAck || state == RecordState::kTimeWait;
+}
+
 /// Returns true after a credible RST, or after a FIN from each side. The state alone does not say
 /// that: a retransmitted FIN advances it.
 inline bool is_fully_closed(const RecordValue& value) {
   return (value.state == RecordState::kClosed && !has_unverified_reset(value)) ||
-         (value.shared_flags & tcp_flags::kFinSeenPair) == tcp_flags::kFinSeenPair;
+         (value.shared_flags & tcp_flags::kFinSeenPair) == tcp_flags::kFinSeenPair ||
+         (follows_second_fin(value.state) && (value.shared_flags & tcp_flags::kLoadedClosed) != 0);
+}
+
+/// Returns true if nothing but an RST that may be wrong has ended an established connection.
+inline bool is_open_after_reset(const RecordValue& value) {
+  return has_unverified_reset(value) && (value.shared_flags & tcp_flags::kFinSeenPair) == 0 &&
+         (value.local_flags & tcp_flags::kLoadedHalfClosed) == 0;
 }
 
 /// Returns the size of the aligned range within which `max_ack` advances without a write. With 512

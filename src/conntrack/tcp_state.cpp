@@ -87,7 +87,7 @@ TransitionResult apply_syn(RecordValue& value, const PacketEvent& event) {
     return TransitionResult::kReopen;
   }
   // A duplicate, a forgery or a restarted client: the server's answer shows which.
-  if (value.state != RecordState::kClosed) {
+  if (value.state < RecordState::kLastAck) {
     value.shared_flags &= ~tcp_flags::kSimultaneousOpen;
   }
   return ignore_handshake_packet(value, tcp_flags::kLastWasIgnoredSyn);
@@ -122,6 +122,7 @@ TransitionResult apply_fin(RecordValue& value, const PacketEvent& event) {
     value.state = RecordState::kFinWait;
   } else if (value.state < RecordState::kLastAck) {
     value.state = RecordState::kLastAck;
+    value.shared_flags &= ~tcp_flags::kSimultaneousOpen;  // The bit is kLoadedClosed from here on.
   }
   if (value.state != RecordState::kClosed || has_shared_flag(value, tcp_flags::kFinSeenPair)) {
     value.shared_flags |= fin_bit;
@@ -243,8 +244,11 @@ TransitionResult apply_reset(RecordValue& value, const PacketEvent& event, bool 
     value.local_flags |= tcp_flags::kProvisionalReset;
   }
   if (value.state != RecordState::kClosed) {
+    const bool is_loaded_half_closed = was_open && value.state > RecordState::kEstablished &&
+                                       !has_shared_flag(value, tcp_flags::kFinSeenPair);
     value.state = RecordState::kClosed;
     value.local_flags &= ~tcp_flags::kFinsFollowReset;
+    value.local_flags |= is_loaded_half_closed ? tcp_flags::kLoadedHalfClosed : 0;
   }
   return finish_transition(value, is_reply(value, event) ? 0 : tcp_flags::kLastWasOriginalReset);
 }
@@ -306,7 +310,7 @@ TransitionResult apply_tcp_packet(RecordValue& value, const PacketEvent& event) 
     return apply_packet_after_pickup(value, event);
   }
   const bool was_open = is_open(value);
-  // A listing has no FIN flags, so is_open() also holds for its LAST_ACK and TIME_WAIT.
+  // is_open() also holds after a listed half-closed connection's next FIN.
   const bool restarts_as_established =
       was_open && !(value.is_listed() && is_listed_as_closed(value));
   const bool had_saved_acks = has_saved_acks(value);

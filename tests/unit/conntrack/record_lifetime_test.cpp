@@ -58,6 +58,98 @@ class RecordLifetimeTest : public TrackerFixture<Ipv4Address> {
   }
 };
 
+// No sequence completes a handshake, which would open another connection.
+TEST_F(RecordLifetimeTest, no_packet_gives_a_loaded_record_more_than_the_timeout_of_its_state) {
+  struct TestCase {
+    std::uint8_t protocol;
+    RecordState state;
+    std::uint32_t timeout_s;
+    std::vector<PacketKind> kinds;
+  };
+  const std::vector tcp_kinds = {kData, kTcpFin, kTcpRst, kTcpRstAck, kTcpRstAtSegmentEnd};
+  const std::vector sctp_kinds = {kSctpPayload, kSctpShutdown, kSctpAbort};
+  const TestCase cases[] = {
+      {ip_protocol::kTcp, kSynSent, 10, {kData, kTcpSyn, kTcpFin, kTcpRst}},
+      {ip_protocol::kTcp, kSynSent2, 10, {kData, kTcpSyn, kTcpFin, kTcpRst}},
+      {ip_protocol::kTcp, kSynReceived, 10, {kTcpSyn, kTcpSynAck, kTcpRst}},
+      {ip_protocol::kTcp, kFinWait, 240, tcp_kinds},
+      {ip_protocol::kTcp, kCloseWait, 240, tcp_kinds},
+      {ip_protocol::kTcp, kLastAck, 10, tcp_kinds},
+      {ip_protocol::kTcp, kTimeWait, 10, tcp_kinds},
+      {ip_protocol::kTcp, kClosed, 10, tcp_kinds},
+      {ip_protocol::kTcp, kLastAck, 10, {kData, kTcpSyn, kTcpFin, kTcpRst}},
+      {ip_protocol::kTcp, kTimeWait, 10, {kData, kTcpSyn, kTcpFin, kTcpRst}},
+      {ip_protocol::kSctp, make_record_state(SctpState::kClosed), 10, sctp_kinds},
+      {ip_protocol::kSctp, make_record_state(SctpState::kCookieWait), 10, sctp_kinds},
+      {ip_protocol::kSctp, make_record_state(SctpState::kShutdownSent), 10, sctp_kinds},
+      {ip_protocol::kSctp, make_record_state(SctpState::kShutdownAckSent), 10, sctp_kinds},
+      {ip_protocol::kSctp, make_record_state(SctpState::kEstablished), 210, sctp_kinds},
+      {ip_protocol::kUdp, kReplied, 120, {kData}},
+      {ip_protocol::kGre, kReplied, 600, {kData}},
+  };
+  load_stateful_policy("accept");
+  for (const auto& [protocol, state, timeout_s, kinds] : cases) {
+    flow_.protocol = protocol;
+    const auto key = tracker_.hasher.make_request(flow_).key;
+    const std::size_t step_count = 2 * kinds.size() + 1;
+    for (std::size_t sequence = 0; sequence < step_count * step_count * step_count; ++sequence) {
+      tracker_.records.clear();
+      ASSERT_EQ(load_record(state, 400'000), "accept new");
+      for (std::size_t steps = sequence, index = 0; !tracker_.records.empty();
+           steps /= step_count) {
+        ASSERT_LE(get_timeout_ms(key, get_record(), tracker_.timeouts), timeout_s * 1000)
+            << "state=" << static_cast<int>(state) << " sequence=" << sequence;
+        if (++index > 3) {
+          break;
+        }
+        if (const std::size_t step = steps % step_count; step == step_count - 1) {
+          tracker_.fail_over();
+        } else {
+          send_packet(make_packet(step % 2 == 0, kinds[step / 2], 999'999));
+        }
+      }
+    }
+  }
+}
+
+TEST_F(RecordLifetimeTest, closed_connection_of_linux_is_cut_to_the_closed_timeout) {
+  for (const RecordState state : {kLastAck, kTimeWait}) {
+    load_record(state, 118);
+    expect_expiry_after(10);
+    load_record(state, 118);
+    EXPECT_EQ(send_from_client(), "accept established");
+    expect_expiry_after(10);
+  }
+}
+
+// Such a record is in kLastAck or kTimeWait, as in Linux.
+TEST_F(RecordLifetimeTest, connection_with_a_retransmitted_fin_stays_half_closed_after_a_load) {
+  for (const bool is_acknowledged : {false, true}) {
+    complete_handshake();
+    send_from_client(kTcpFin);
+    send_from_client(kTcpFin);
+    if (is_acknowledged) {
+      send_from_server();
+    }
+    reload_record(239);
+    expect_expiry_after(239);
+  }
+}
+
+TEST_F(RecordLifetimeTest, retransmitted_fin_closes_no_half_closed_connection) {
+  for (const RecordState state : {kFinWait, kCloseWait, kSynSent2}) {
+    load_record(state, 100);
+    if (state == kSynSent2) {
+      send_from_server(kTcpSynAck);
+      send_from_client();
+      send_from_client(kTcpFin);
+    }
+    send_from_client(kTcpFin);
+    send_from_server();
+    expect_expiry_after(240);
+  }
+}
+
 TEST_F(RecordLifetimeTest, listed_time_outlasts_a_change_of_the_timeout) {
   load_record(kEstablished, 3599);
   tracker_.timeouts.tcp_established_ms = 3'600'000;
