@@ -10,6 +10,7 @@
 
 #include "admin/status_json.h"
 #include "base/text_file.h"
+#include "cli/launcher/pid_namespace_lock.h"
 #include "client/client_config.h"
 
 namespace flowring {
@@ -103,6 +104,7 @@ void ClusterDirectory::check_owner() const {
         fmt::format("directory={} belongs to uid={}: run this command as that user, not as uid={}",
                     path_.string(), status.st_uid, ::geteuid()));
   }
+  check_pid_namespace(path_ / kProcessDirectoryName);
 }
 
 FileDescriptor ClusterDirectory::acquire_lock() const {
@@ -111,6 +113,7 @@ FileDescriptor ClusterDirectory::acquire_lock() const {
   const std::string operation = "cannot lock directory=" + path_.string();
   FileDescriptor lock(check_system_call(::open(path_.c_str(), O_RDONLY | O_CLOEXEC), operation));
   check_system_call(::flock(lock.get(), LOCK_EX), operation);
+  check_pid_namespace(path_ / kProcessDirectoryName);  // The previous holder may have run `up`.
   return lock;
 }
 

@@ -41,8 +41,8 @@ class ClusterDirectory {
   void create_directories() const;
   /// Returns a new subdirectory for the files of a metadata store that this host gives up.
   std::filesystem::path create_abandoned_store_directory() const;
-  /// Throws if another user ran `up` or `join` here. That user could neither read the files nor
-  /// stop the processes of this one.
+  /// Throws if another user ran `up` or `join` here, or if the processes run in another PID
+  /// namespace. This process could then not stop them.
   void check_owner() const;
   /// Waits until no other command starts or stops processes here. Closing the result unlocks.
   /// Files that this process and its children create afterwards are private. Checks the owner.

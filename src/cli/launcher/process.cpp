@@ -14,6 +14,7 @@
 
 #include "base/clock.h"
 #include "cli/launcher/fork_server.h"
+#include "cli/launcher/pid_namespace_lock.h"
 
 namespace flowring {
 namespace {
@@ -44,6 +45,8 @@ std::vector<ProcessHandle> wait_while(bool (*predicate)(const ProcessHandle&),
 }  // namespace
 
 pid_t spawn_process(const ProcessOptions& options, const FileDescriptor& input) {
+  constexpr int kLockDescriptor = STDERR_FILENO + 1;
+  const FileDescriptor lock = lock_pid_namespace(options.pid_path.parent_path());
   std::vector<std::string> arguments = options.arguments;
   std::vector<char*> pointers(arguments.size() + 1);
   std::transform(arguments.begin(), arguments.end(), pointers.begin(),
@@ -58,7 +61,8 @@ pid_t spawn_process(const ProcessOptions& options, const FileDescriptor& input) 
   posix_spawn_file_actions_addopen(&actions, STDOUT_FILENO, options.log_path.c_str(),
                                    O_WRONLY | O_CREAT | O_APPEND, S_IRUSR | S_IWUSR);
   posix_spawn_file_actions_adddup2(&actions, STDOUT_FILENO, STDERR_FILENO);
-  posix_spawn_file_actions_addclosefrom_np(&actions, STDERR_FILENO + 1);
+  posix_spawn_file_actions_adddup2(&actions, lock.get(), kLockDescriptor);
+  posix_spawn_file_actions_addclosefrom_np(&actions, kLockDescriptor + 1);
   posix_spawnattr_t attributes;
   posix_spawnattr_init(&attributes);
   posix_spawnattr_setflags(&attributes,

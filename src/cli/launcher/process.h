@@ -27,7 +27,8 @@ struct ProcessOptions {
   ForkServer* fork_server = nullptr;
 };
 
-/// Writes no pid file. Standard input is `input`, or else empty. Throws std::system_error.
+/// Writes no pid file. Standard input is `input`, or else empty. The process, and each that it
+/// forks, holds the result of lock_pid_namespace(). Throws std::system_error.
 pid_t spawn_process(const ProcessOptions& options, const FileDescriptor& input = {});
 
 /// Starts a background process that outlives the caller. Throws std::system_error.
