@@ -1,5 +1,7 @@
 # A rolling restart undid a later drain, resume or removal
 
+Superseded by [commands-outlast-a-process.md](commands-outlast-a-process.md).
+
 **Found by** an independent test of the core. The removal was found beside it.
 
 **How it showed.** `card drain` or `card resume` succeeded while `restart --rolling` was at an earlier card. The card ended in its old state. A card that another host had removed meanwhile returned.

@@ -11,8 +11,10 @@ void add_daemon_command(CLI::App& app, MemberRole role, void (*run_daemon)(const
   CLI::App& command = *app.add_subcommand(
       get_daemon_command(role), "Run one " + std::string(to_string(role)) + " in the foreground");
   command.add_option("--config", *config_path, "A TOML file")->type_name("FILE")->required();
+  const CLI::Option* restart_flag = command.add_flag("--restart")->group("");
   command.callback([=] {
-    const DaemonConfig config = load_daemon_config(*config_path, role);
+    DaemonConfig config = load_daemon_config(*config_path, role);
+    config.is_restart = !restart_flag->empty();
     // Relative paths in the file start at its directory.
     std::filesystem::current_path(std::filesystem::absolute(*config_path).parent_path());
     run_daemon(config);

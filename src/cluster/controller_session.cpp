@@ -192,6 +192,7 @@ void ControllerSession::send_heartbeat(TimePoint now) {
   if (state_.find_member(config_.node_id) == nullptr) {
     *heartbeat.mutable_join_request() = encode_member(make_member(config_));
     heartbeat.set_observed_version(observed_version_);
+    heartbeat.set_is_restart(config_.is_restart);
     for (const auto& [name, value] : config_.min_start_settings) {
       proto::Setting& setting = *heartbeat.add_min_start_settings();
       setting.set_name(name);

@@ -56,7 +56,8 @@ struct Member {
   RingVersion joined_version = 0;
   /// Why it is suspected or dead. For display only.
   std::string failure_reason = {};
-  /// `card drain` has named it since it was last active. A restart's drain does not count.
+  /// `card drain` has named this card, and `card resume` has not since. The next incarnation
+  /// inherits such a drain, but not that of a restart.
   bool is_drained_by_operator = false;
   /// It has replaced an incarnation whose exit no process saw, as after the loss of its host.
   bool replaces_lost_card = false;

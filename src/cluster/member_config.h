@@ -25,6 +25,8 @@ struct MemberConfig {
   std::function<void(CardStatistics&)> fill_process_statistics;
   /// A start of the cluster that includes this process raises the settings to these values.
   SettingValues min_start_settings = {};
+  /// The process replaces an earlier one of this card, so it must not undo the card's removal.
+  bool is_restart = false;
 };
 
 /// Returns the active member that `config` describes.

@@ -67,6 +67,8 @@ struct DaemonConfig {
   std::uint64_t record_limit = 10'000'000;
   /// Of a card. See MemberConfig.
   SettingValues min_start_settings;
+  /// From the command line. See MemberConfig.
+  bool is_restart = false;
   ControllerOptions controller;
 };
 

@@ -78,6 +78,7 @@ MemberConfig DaemonRuntime::make_member_config() {
   member.record_limit = config_.role == MemberRole::kServiceCard ? config_.record_limit : 0;
   member.controller_addresses = config_.controllers;
   member.min_start_settings = config_.min_start_settings;
+  member.is_restart = config_.is_restart && config_.role != MemberRole::kController;
   member.fill_process_statistics = [this](CardStatistics& statistics) {
     fill_process_statistics(statistics);
   };

@@ -3,7 +3,6 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <fstream>
 #include <set>
 
 #include "admin/http_error.h"
@@ -274,11 +273,9 @@ void confirm_exits_of_leaving_cards(const ClusterDirectory& directory, AdminClie
   });
 }
 
-/// An operator's drain, from any host, supersedes that of an interrupted restart.
-bool is_restart_unfinished(const ClusterDirectory& directory, const DaemonConfig& daemon,
-                           const json& members) {
-  return std::filesystem::exists(directory.get_restart_marker_path(get_process_name(daemon))) &&
-         !find_member(members, daemon.id).value("drained_by_operator", false);
+/// The cluster may be unable to spare a card while such a one stays drained.
+bool is_restart_unfinished(const json& member) {
+  return member.value("draining", false) && !member.value("drained_by_operator", false);
 }
 
 /// Returns the number of copied records.
@@ -288,32 +285,11 @@ std::uint64_t drain_for_restart(const ClusterDirectory& directory, AdminClient& 
     announce_controller_restart(client, daemon.id);
     return 0;
   }
-  const std::string name = get_process_name(daemon);
-  if (!directory.is_process_running(name)) return 0;
-  const json member = find_member(client.get("/v1/members"), daemon.id);
-  if (!member.value("reachable", false)) return 0;
-  const std::filesystem::path marker_path = directory.get_restart_marker_path(name);
-  const bool starts_drain = !member.at("draining").get<bool>();
-  // Unchecked, because a restart must work on a full disk.
-  if (starts_drain) std::ofstream(marker_path).close();
-  try {
-    return client.post("/v1/cards/prepare-restart", {{"ids", {daemon.id}}})
-        .at("copied_record_count");
-  } catch (const HttpError& error) {
-    if (starts_drain && error.get_status() == kHttpConflict) std::filesystem::remove(marker_path);
-    throw;
+  if (!directory.is_process_running(get_process_name(daemon)) ||
+      !find_member(client.get("/v1/members"), daemon.id).value("reachable", false)) {
+    return 0;
   }
-}
-
-json restore_drain(AdminClient& client, CardId id, bool is_by_operator) {
-  const json request = {{"ids", {id}}};
-  try {
-    if (is_by_operator) return client.post("/v1/cards/drain", request);
-  } catch (const HttpError& error) {
-    // The cluster may no longer meet the stricter conditions of an operator's drain.
-    if (error.get_status() != kHttpConflict) throw;
-  }
-  return client.post("/v1/cards/prepare-restart", request);
+  return client.post("/v1/cards/prepare-restart", {{"ids", {daemon.id}}}).at("copied_record_count");
 }
 
 /// Returns false while no controller answers, or the log may be that of an earlier start.
@@ -325,47 +301,6 @@ bool is_known_as_removed(const ClusterDirectory& directory, AdminClient& client,
   } catch (const HttpError& /*error*/) {
     return false;
   }
-}
-
-json replace_card(const ClusterDirectory& directory, CardId id, bool keeps_drain) {
-  const TimePoint start_time = Clock::now();
-  AdminClient client = directory.connect();
-  const HostState state = load_compatible_host_state(directory);
-  const DaemonConfig daemon = find_local_daemon(directory, id);
-  keeps_drain &= daemon.role != MemberRole::kController;
-  const json members = keeps_drain ? client.get("/v1/members") : json::array();
-  const bool was_drained = find_member(members, id).value("draining", false) &&
-                           !is_restart_unfinished(directory, daemon, members);
-  bool is_drained_by_operator = false;
-  std::uint64_t drained_record_count = 0;
-  const auto check_membership = [&] {
-    if (is_known_as_removed(directory, client, daemon)) {
-      throw std::runtime_error(fmt::format(
-          "card {} is removed, leaving or of another host, so it is not started again", id));
-    }
-  };
-  FileDescriptor lock = prepare_card_stop(directory, {id}, [&] {
-    check_membership();
-    drained_record_count += drain_for_restart(directory, client, daemon);
-    // The operator may have removed or drained it meanwhile.
-    check_membership();
-    is_drained_by_operator =
-        keeps_drain &&
-        find_member(client.get("/v1/members"), id).value("drained_by_operator", false);
-  });
-  const bool stays_drained = was_drained || is_drained_by_operator;
-  Launch launch(directory, state);
-  launch.commit();  // The card keeps its configuration file even if it fails to start.
-  launch.restart_process(get_process_name(daemon));
-  lock = {};
-  if (stays_drained) launch.wait_until_joined(client);
-  json result = stays_drained ? restore_drain(client, id, is_drained_by_operator)
-                              : launch.wait_until_serving(client);
-  result["ids"] = {id};
-  result["copied_record_count"] =
-      drained_record_count + result.at("copied_record_count").get<std::uint64_t>();
-  result["duration_s"] = to_seconds(Clock::now() - start_time);
-  return result;
 }
 
 }  // namespace
@@ -436,7 +371,29 @@ json remove_cards(const ClusterDirectory& directory, const CardSelection& select
 }
 
 json restart_card(const ClusterDirectory& directory, CardId id) {
-  return replace_card(directory, id, /*keeps_drain=*/false);
+  const TimePoint start_time = Clock::now();
+  AdminClient client = directory.connect();
+  const HostState state = load_compatible_host_state(directory);
+  const DaemonConfig daemon = find_local_daemon(directory, id);
+  std::uint64_t drained_record_count = 0;
+  FileDescriptor lock = prepare_card_stop(directory, {id}, [&] {
+    if (is_known_as_removed(directory, client, daemon)) {
+      throw std::runtime_error(fmt::format(
+          "card {} is removed, leaving or of another host, so it is not started again", id));
+    }
+    drained_record_count += drain_for_restart(directory, client, daemon);
+  });
+  Launch launch(directory, state);
+  launch.commit();  // The card keeps its configuration file even if it fails to start.
+  // The leader applies each drain, resume or removal up to the new process's admission.
+  launch.restart_process(get_process_name(daemon));
+  lock = {};
+  json result = launch.wait_until_serving(client);
+  result["ids"] = {id};
+  result["copied_record_count"] =
+      drained_record_count + result.at("copied_record_count").get<std::uint64_t>();
+  result["duration_s"] = to_seconds(Clock::now() - start_time);
+  return result;
 }
 
 std::size_t renumber_cards_of_earlier_start(const ClusterDirectory& directory,
@@ -563,19 +520,18 @@ std::size_t restart_host(const ClusterDirectory& directory) {
   const json membership = client.get("/v1/membership");
   const json& members = membership.at("members");
   std::vector<DaemonConfig> daemons = load_member_configs(directory, membership);
-  // The cluster may be unable to spare a card while an interrupted restart keeps another drained.
   std::ranges::stable_sort(daemons, {}, [&](const DaemonConfig& daemon) {
     return std::pair(daemon.role != MemberRole::kController,
-                     !is_restart_unfinished(directory, daemon, members));
+                     !is_restart_unfinished(find_member(members, daemon.id)));
   });
   for (const DaemonConfig& daemon : daemons) {
     steps.emplace_back(get_process_name(daemon), [&, daemon] {
-      if (daemon.role != MemberRole::kController &&
-          is_card_removed(client.get("/v1/membership"), daemon)) {
+      try {
+        restart_card(directory, daemon.id);
+      } catch (const std::runtime_error& /*error*/) {
+        if (!is_known_as_removed(directory, client, daemon)) throw;
         fmt::print(stderr, "skipping {}: it has been removed\n", get_process_name(daemon));
-        return;
       }
-      replace_card(directory, daemon.id, /*keeps_drain=*/true);
     });
   }
   for (std::size_t index = 0; index < steps.size(); ++index) {

@@ -41,8 +41,7 @@ std::size_t renumber_cards_of_earlier_start(const ClusterDirectory& directory,
 /// Starts all processes of this host that are not running, together, and returns their number.
 std::size_t restart_crashed_processes(const ClusterDirectory& directory);
 
-/// Replaces every process of this host, one at a time, and returns their number. A card that the
-/// operator has drained is drained again.
+/// Replaces every process of this host, one at a time, and returns their number.
 std::size_t restart_host(const ClusterDirectory& directory);
 
 }  // namespace flowring

@@ -53,10 +53,6 @@ fs::path ClusterDirectory::get_pid_path(const std::string& process_name) const {
   return path_ / kProcessDirectoryName / (process_name + ".pid");
 }
 
-fs::path ClusterDirectory::get_restart_marker_path(const std::string& process_name) const {
-  return path_ / kProcessDirectoryName / (process_name + ".restarting");
-}
-
 fs::path ClusterDirectory::get_provisional_marker_path() const {
   return path_ / kProcessDirectoryName / "provisional-ids";
 }
@@ -212,7 +208,6 @@ void ClusterDirectory::remove_processes(const std::vector<std::string>& process_
     processes.push_back(read_pid_file(get_pid_path(name)));
   stop_processes(processes);
   for (const std::string& name : process_names) {
-    fs::remove(get_restart_marker_path(name));
     fs::remove(get_pid_path(name));
     fs::remove(get_config_path(name));
   }

@@ -28,8 +28,6 @@ class ClusterDirectory {
   std::filesystem::path get_config_path(const std::string& process_name) const;
   std::filesystem::path get_log_path(const std::string& process_name) const;
   std::filesystem::path get_pid_path(const std::string& process_name) const;
-  /// Exists while a card is drained for a restart, and not by the operator.
-  std::filesystem::path get_restart_marker_path(const std::string& process_name) const;
   /// Exists from when cards start without a running cluster until their ids are final.
   std::filesystem::path get_provisional_marker_path() const;
   /// Creates that marker beside cards of an earlier start. Keeps an existing one.

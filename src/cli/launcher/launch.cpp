@@ -257,7 +257,8 @@ void Launch::start_cards(std::vector<DaemonConfig> cards) {
 
 void Launch::restart_process(const std::string& name) {
   check_host_is_up();
-  if (const std::optional<DaemonConfig> config = directory_.find_daemon_config(name)) {
+  if (std::optional<DaemonConfig> config = directory_.find_daemon_config(name)) {
+    config->is_restart = true;
     restart_daemon(*config);
   } else if (const std::optional<std::uint32_t> index = find_relay_index(name)) {
     restart_relay(*index);
@@ -280,13 +281,14 @@ void Launch::adopt_daemon(const DaemonConfig& config) {
 void Launch::restart_daemon(const DaemonConfig& config) {
   const std::string name = get_process_name(config);
   ports_.lock_port(config.address.port);
+  std::vector<std::string> arguments = {get_daemon_command(config.role), "--config",
+                                        directory_.get_config_path(name)};
+  if (config.is_restart) arguments.emplace_back("--restart");
   // A session is a scheduling group. sched_yield() passes a core only within one, but a group that
   // runs on many cores has little weight on each, against any other process.
-  start_subcommand(name,
-                   {get_daemon_command(config.role), "--config", directory_.get_config_path(name)},
+  start_subcommand(name, std::move(arguments),
                    config.dedicated_cpu || config.role == MemberRole::kController);
   daemon_pids_[config.id] = processes_.at(name).pid;
-  std::filesystem::remove(directory_.get_restart_marker_path(name));
   std::erase_if(started_daemons_,
                 [&](const DaemonConfig& daemon) { return get_process_name(daemon) == name; });
   started_daemons_.push_back(config);

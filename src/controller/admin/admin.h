@@ -53,8 +53,8 @@ struct SetSettingsCommand {
 struct RemoveCardsCommand {
   enum class Mode : std::uint8_t {
     kRemove,   ///< Drain, then remove the members, whose processes then exit.
-    kDrain,    ///< Drain. The cards stay idle members until they are resumed or restarted.
-    kRestart,  ///< As kDrain, but two service cards may remain, and no spare capacity is needed.
+    kDrain,    ///< Drain. The cards stay idle members until they are resumed.
+    kRestart,  ///< A drain that ends with the process, and needs less spare capacity.
     kForce,    ///< Confirm that the processes are dead, and remove them. Stop them first.
   };
 
@@ -78,9 +78,9 @@ struct SetWeightCommand {
   std::optional<FencingToken> token = {};
 };
 
-/// Completes when every card of `card_ids` is active, no move is left, and every reachable card
-/// has the latest ring version and policy. AdminResult::rebalance covers the latest rebalance, so
-/// the command may be given before or after starting the cards.
+/// Completes when every card of `card_ids` is active or drained by the operator, no move is left,
+/// and every reachable card has the latest ring version and policy. AdminResult::rebalance covers
+/// the latest rebalance, so the command may be given before or after starting the cards.
 ///
 /// No command that names cards waits for the moves that a suspicion of another card causes.
 struct WaitUntilBalancedCommand {

@@ -228,8 +228,8 @@ class RemoveCardsOperation : public OperationBase<RemoveCardsCommand> {
         member.failure_reason = "an operator removed it by force";
       } else if (member.state != MemberState::kDead) {
         member.state = MemberState::kDraining;
-        member.is_drained_by_operator |= command_.mode == Mode::kDrain;
       }
+      member.is_drained_by_operator |= command_.mode == Mode::kDrain;
     });
     return true;
   }
@@ -253,7 +253,7 @@ class RemoveCardsOperation : public OperationBase<RemoveCardsCommand> {
     for (const NodeId node : nodes_) {
       // The caller will stop the card, so an incarnation that has joined meanwhile counts too.
       const Member* member =
-          removes_members() ? state_.find_member(node) : state_.find_card(card_ids_.at(node));
+          is_forced() ? state_.find_member(node) : state_.find_card(card_ids_.at(node));
       if (member == nullptr || (member->role == MemberRole::kController && !removes_members())) {
         continue;
       }
@@ -328,8 +328,8 @@ class ResumeCardsOperation : public OperationBase<ResumeCardsCommand> {
       if (member.state == MemberState::kDraining) {
         member.state = MemberState::kActive;
         member.is_leaving = false;
-        member.is_drained_by_operator = false;
       }
+      member.is_drained_by_operator = false;
     });
     return true;
   }
@@ -391,12 +391,12 @@ class WaitUntilBalancedOperation : public OperationBase<WaitUntilBalancedCommand
   std::optional<CommandScope> get_scope() const override { return std::nullopt; }
   bool add_changes(EntryBuilder& /*builder*/, TimePoint /*now*/) override { return true; }
 
-  Completion poll_completion(TimePoint /*now*/) override {
+  Completion poll_completion(TimePoint now) override {
     std::optional<RingVersion> first_join_version;
     std::set<NodeId> nodes;
     for (const CardId card_id : command_.card_ids) {
       const Member* member = state_.find_card(card_id);
-      if (member == nullptr || !member->is_available()) {
+      if (member == nullptr || !has_final_state(*member, now)) {
         return std::nullopt;
       }
       nodes.insert(member->node_id);
@@ -407,6 +407,13 @@ class WaitUntilBalancedOperation : public OperationBase<WaitUntilBalancedCommand
       return std::nullopt;
     }
     return poll_balance(first_join_version.value_or(0), nodes);
+  }
+
+ private:
+  bool has_final_state(const Member& member, TimePoint now) const {
+    return member.is_drained_by_operator
+               ? context_.membership.is_drained(member, context_.rebalancer.get_summary(), now)
+               : member.is_available();
   }
 };
 

@@ -16,6 +16,25 @@ bool is_same_card(const Member& predecessor, const Member& joiner) {
           predecessor.state == MemberState::kDead || predecessor.role == MemberRole::kController);
 }
 
+/// An operator's command names a card, so it also applies to the card's next process.
+void inherit_commands(const Member& predecessor, bool is_restart, Member& member) {
+  if (predecessor.is_leaving && !is_restart) {
+    return;  // The operator adds the card again.
+  }
+  member.weight = predecessor.weight;
+  member.is_leaving = predecessor.is_leaving;
+  member.is_drained_by_operator = predecessor.is_drained_by_operator;
+  if (member.is_leaving || member.is_drained_by_operator) {
+    member.state = MemberState::kDraining;
+  }
+}
+
+bool is_restart_of_removed_card(const PeerRecord& joiner, const ClusterState& state) {
+  const Member& member = *joiner.join_request;
+  return joiner.is_restart &&
+         state.get_removed_cards().contains({member.card_id, member.address.host});
+}
+
 }  // namespace
 
 void Membership::handle_member_change(TimePoint now) {
@@ -75,7 +94,8 @@ void Membership::admit_joiners(EntryBuilder& builder, TimePoint now) const {
     const auto has_sets = [&](const VersionedPolicy& policy) {
       return joiner->is_ready_to_join(policy.sets, policy.version);
     };
-    if (!has_sets(state_.get_active_policy()) || !has_sets(state_.get_staged_policy())) {
+    if (!has_sets(state_.get_active_policy()) || !has_sets(state_.get_staged_policy()) ||
+        is_restart_of_removed_card(*joiner, state_)) {
       continue;
     }
     Member member = *joiner->join_request;
@@ -83,9 +103,7 @@ void Membership::admit_joiners(EntryBuilder& builder, TimePoint now) const {
       if (!can_replace(*predecessor, *joiner, now)) {
         continue;
       }
-      if (!predecessor->is_leaving) {
-        member.weight = predecessor->weight;  // An operator may have changed it.
-      }
+      inherit_commands(*predecessor, joiner->is_restart, member);
       member.replaces_lost_card = predecessor->state != MemberState::kDead;
     }
     builder.update_member(std::move(member));
@@ -110,6 +128,9 @@ bool Membership::can_replace(const Member& predecessor, const PeerRecord& joiner
 }
 
 std::string Membership::find_join_refusal(const PeerRecord& joiner) const {
+  if (is_restart_of_removed_card(joiner, state_)) {
+    return format_removal_reason(nullptr);
+  }
   const Member* predecessor = state_.find_card(joiner.join_request->card_id);
   if (predecessor != nullptr && !is_same_card(*predecessor, *joiner.join_request)) {
     return fmt::format(

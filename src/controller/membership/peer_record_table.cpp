@@ -105,6 +105,7 @@ void PeerRecordTable::record_heartbeat(NodeId sender, const proto::Heartbeat& he
   record.is_seeking_leader = heartbeat.is_seeking_leader();
   record.observed_version = heartbeat.observed_version();
   record.has_policy_sets = heartbeat.has_policy_sets();
+  record.is_restart = heartbeat.is_restart();
   record_reserved_card_id(heartbeat.highest_reserved_card_id());
   record.join_request.reset();
   if (heartbeat.has_join_request() && state_.find_member(sender) == nullptr &&

@@ -29,6 +29,7 @@ struct PeerRecord {
   std::optional<Member> join_request;
   RingVersion observed_version = 0;
   bool has_policy_sets = false;
+  bool is_restart = false;
   SettingValues min_start_settings;
   CardStatistics statistics;
   /// The recent ones that showed a wait for a CPU, and that wait in heartbeat intervals.

@@ -52,10 +52,12 @@ void check_removal(const std::set<NodeId>& nodes, RemoveCardsCommand::Mode mode,
                    const ClusterState& state, const PeerRecordTable& peers) {
   const bool is_restart = mode == RemoveCardsCommand::Mode::kRestart;
   const auto is_selected = [&](const Member& member) { return nodes.contains(member.node_id); };
-  // A suspected or draining card counts, since it would otherwise return to service.
+  // A suspected or draining card counts, since it would otherwise return to service. So does a dead
+  // one for a drain, which outlasts its restart.
   const auto removes_role = [&](MemberRole role) {
     return std::any_of(nodes.begin(), nodes.end(), [&](NodeId node) {
-      return !state.is_confirmed_dead(node) && state.find_member(node)->role == role;
+      return (mode == RemoveCardsCommand::Mode::kDrain || !state.is_confirmed_dead(node)) &&
+             state.find_member(node)->role == role;
     });
   };
   std::vector<Member> interface_cards = list_available_members(state, MemberRole::kInterfaceCard);

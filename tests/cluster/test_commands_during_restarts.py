@@ -1,11 +1,12 @@
-"""An operator's drain is not mistaken for that of an earlier, interrupted restart."""
+"""No restart undoes an operator's drain, resume or removal."""
 
+import os
 import re
 import signal
 
 import pytest
 
-from cluster import wait_until
+from cluster import COMMAND_TIMEOUT_S, is_process_running, wait_until
 
 
 @pytest.fixture
@@ -14,7 +15,7 @@ def cluster(start_cluster):
 
 
 def is_drain_kept(cluster, operator_host):
-    # What an interrupted `card restart 5` leaves behind.
+    # What an interrupted `card restart 5` of 0.3.0 leaves behind.
     cluster.run("card", "drain", 5)
     (cluster.directory / "processes/interface-card-5.restarting").touch()
     operator_host.run("card", "resume", 5)
@@ -72,3 +73,49 @@ def test_refused_restart_drains_no_card(cluster):
     path.write_text(re.sub(r"(?m)^host = .*$", "host = 'other'", path.read_text(), count=1))
     assert "is not started again" in cluster.run_failing("card", "restart", 6)
     assert cluster.get_member(6)["state"] == "active"
+
+
+@pytest.mark.parametrize("name", ["service-card-4", "interface-card-6"])
+@pytest.mark.parametrize("operation, states", [
+    ("drain", ["drained"]), ("resume", ["active"]), ("remove", [])])
+def test_command_during_the_replacement_of_its_card_is_kept(
+        start_cluster, create_cluster, name, operation, states):
+    cluster = start_cluster("--capacity", "100k")
+    card_id = int(name[-1])
+    host = create_cluster()
+    host.run(*cluster.get_join_arguments(), "--host", "host2", "--service-cards", 0,
+             "--interface-cards", 1)
+    if operation == "resume":
+        host.run("card", "drain", card_id)
+    # The start of the new process blocks until this FIFO has a reader.
+    log_path = cluster.directory / f"logs/{name}.log"
+    log_path.unlink()
+    os.mkfifo(log_path)
+    old_pid = cluster.get_pids()[name]
+    command = cluster.start("restart", "--rolling")
+    try:
+        wait_until(lambda: not is_process_running(old_pid))
+        host.run("card", operation, card_id)
+    finally:
+        reader = os.open(log_path, os.O_RDONLY | os.O_NONBLOCK)
+    # After an exit, the command reads the log. Without a writer, it would block in open().
+    writer = os.open(log_path, os.O_WRONLY)
+    wait_until(lambda: cluster.get_pids()[name] != old_pid)
+    log_path.unlink()
+    os.close(writer)
+    errors = command.communicate(timeout=COMMAND_TIMEOUT_S)[1]
+    os.close(reader)
+    assert command.returncode == 0, errors
+    wait_until(lambda: all(member["state"] != "draining" for member in cluster.get_members()))
+    assert [card["state"] for card in cluster.get_members() if card["id"] == card_id] == states
+
+
+def test_drain_outlasts_a_crash(start_cluster):
+    cluster = start_cluster("--capacity", "100k")
+    cluster.run("card", "drain", 1)
+    os.kill(cluster.get_member(1)["pid"], signal.SIGKILL)
+    wait_until(lambda: cluster.get_member(1)["dead"])
+    cluster.run("restart", "--crashed")
+    assert cluster.get_member(1)["state"] == "drained"
+    cluster.run("card", "resume", 1)
+    assert cluster.get_member(1)["state"] == "active"
