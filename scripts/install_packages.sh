@@ -59,6 +59,7 @@ test_packages=(
   python3-pytest
   python3-pytest-xdist
   python3-selenium
+  strace
   systemd
 )
 demo_packages=(jq)

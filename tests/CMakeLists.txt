@@ -14,7 +14,7 @@ endforeach()
 
 # Fragments and replay are tested against the cards' connection tracking and overload detection.
 target_link_libraries(client_test PRIVATE flowring_conntrack)
-target_link_libraries(traffic_test PRIVATE flowring_service)
+target_link_libraries(traffic_test PRIVATE flowring_service PkgConfig::DPDK)
 
 # support/request_decoder.h uses the decoder of the service cards.
 target_link_libraries(interface_test PRIVATE flowring_table)

@@ -3,6 +3,8 @@
 The namespaces have no names and no link to the host, and end with their processes.
 """
 
+import os
+import re
 import subprocess
 import time
 from collections.abc import Iterator
@@ -15,6 +17,9 @@ SUBSCRIBER_ADDRESSES = {4: "100.64.0.1", 6: "2001:db8:1000::1"}
 SERVER_ADDRESSES = {4: "203.0.113.1", 6: "2001:db8:2000::1"}
 FIREWALL_DEVICES = ("inside", "outside")
 COMMAND_TIMEOUT_S = 120
+KERNEL_VERSION = tuple(map(int, re.findall(r"\d+", os.uname().release)[:2]))
+# Before Linux 6.2, the bridge refuses a veth device whose peer can combine UDP datagrams.
+VETH_PEER_OPTIONS = "gso_max_segs 1" if KERNEL_VERSION < (6, 2) else ""
 
 
 class Namespace:
@@ -27,6 +32,8 @@ class Namespace:
         self.pid = holder.pid
         self.command_prefix = ("nsenter", f"--net=/proc/{self.pid}/ns/net")
         self.configure("link set lo up")
+        # A new namespace inherits this from the host.
+        self.run("tee", "/proc/sys/net/ipv4/ip_forward", input_text="0")
 
     def start(self, *command: object) -> subprocess.Popen[str]:
         """Starts a process that is killed together with the namespace."""
@@ -87,7 +94,7 @@ def create_topology() -> Iterator[Topology]:
             topology.firewall.configure(
                 f"link add {device} type veth peer eth0 netns {host.pid}",
                 f"link set {device} addrgenmode none", f"link set {device} up")
-            host.configure("link set eth0 up")
+            host.configure(f"link set eth0 up {VETH_PEER_OPTIONS}")
         yield topology
 
 

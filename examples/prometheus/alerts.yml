@@ -114,6 +114,11 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "Bridge {{ $labels.bridge }} does not forward."}
 
+      - alert: FlowringBridgeBypassed
+        expr: max by (job, bridge) (flowring_health_problem{kind="bridge_bypassed"})
+        labels: {severity: critical}
+        annotations: {summary: "The kernel forwards the frames of bridge {{ $labels.bridge }}."}
+
       - alert: FlowringBridgeLosingFrames
         expr: >
           max by (job, bridge, outcome) (

@@ -51,6 +51,8 @@ tests:
         values: _x11 1+0x20
       - series: flowring_health_problem{kind="bridge_down",bridge="edge"}
         values: _x11 1+0x20
+      - series: flowring_health_problem{kind="bridge_bypassed",bridge="edge"}
+        values: _x11 1+0x20
       - series: flowring_health_problem{kind="bridge_losing_frames",bridge="edge",outcome="buffer_full"}
         values: _x11 1+0x20
     promql_expr_test:
@@ -126,6 +128,11 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical, bridge: edge}
             exp_annotations: {summary: "Bridge edge does not forward."}
+      - alertname: FlowringBridgeBypassed
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: {severity: critical, bridge: edge}
+            exp_annotations: {summary: "The kernel forwards the frames of bridge edge."}
       - alertname: FlowringBridgeLosingFrames
         eval_time: 25m
         exp_alerts:

@@ -269,7 +269,7 @@ void check_bridge(const bridge::BridgeReport& report, Problems& problems) {
   if (report.state != "forwarding") {
     problems.push_back(
         {kCritical,
-         "bridge_down",
+         report.state == "bypassed" ? "bridge_bypassed" : "bridge_down",
          fmt::format("bridge {}: {} (state {})", report.name, report.failure_reason, report.state),
          {{"bridge", report.name}}});
     return;

@@ -9,6 +9,7 @@
 
 #include <algorithm>
 #include <csignal>
+#include <cstring>
 #include <system_error>
 #include <thread>
 
@@ -42,6 +43,17 @@ std::vector<ProcessHandle> wait_while(bool (*predicate)(const ProcessHandle&),
   }
 }
 
+/// etcd would send its peers' traffic through a proxy that these variables name.
+std::vector<char*> make_environment_without_proxies() {
+  std::vector<char*> variables;
+  for (char** variable = environ; *variable != nullptr; ++variable) {
+    const std::string_view name(*variable, std::strcspn(*variable, "="));
+    if (!name.ends_with("_proxy") && !name.ends_with("_PROXY")) variables.push_back(*variable);
+  }
+  variables.push_back(nullptr);
+  return variables;
+}
+
 }  // namespace
 
 pid_t spawn_process(const ProcessOptions& options, const FileDescriptor& input) {
@@ -68,8 +80,8 @@ pid_t spawn_process(const ProcessOptions& options, const FileDescriptor& input) 
   posix_spawnattr_setflags(&attributes,
                            options.has_own_session ? POSIX_SPAWN_SETSID : POSIX_SPAWN_SETPGROUP);
   pid_t pid = 0;
-  const int error =
-      posix_spawnp(&pid, options.program.c_str(), &actions, &attributes, pointers.data(), environ);
+  const int error = posix_spawnp(&pid, options.program.c_str(), &actions, &attributes,
+                                 pointers.data(), make_environment_without_proxies().data());
   posix_spawnattr_destroy(&attributes);
   posix_spawn_file_actions_destroy(&actions);
   if (error != 0)

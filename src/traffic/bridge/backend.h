@@ -67,6 +67,8 @@ class DeviceLink {
   virtual const std::string& get_name() const = 0;
   /// Throws if the device no longer exists.
   virtual bool has_carrier() const = 0;
+  /// See find_kernel_bypass().
+  virtual std::string find_bypass() const { return ""; }
   /// The peer of a disabled link loses its carrier.
   virtual void set_enabled(bool is_enabled) = 0;
 };

@@ -17,6 +17,8 @@ namespace flowring::bridge {
 namespace {
 
 constexpr std::chrono::milliseconds kSupervisionInterval(50);
+/// The check queries every device of the network namespace.
+constexpr std::chrono::seconds kBypassCheckInterval(1);
 
 BridgeReport describe_bridge(const BridgeOptions& options, Backend& backend) {
   BridgeReport report;
@@ -31,7 +33,13 @@ BridgeReport describe_bridge(const BridgeOptions& options, Backend& backend) {
   return report;
 }
 
-void set_state(const LinkMonitor& links, const std::string& outage_reason, BridgeReport& report) {
+std::string find_bypass(Backend& backend) {
+  const std::string bypass = backend.get_link(0).find_bypass();
+  return bypass.empty() ? backend.get_link(1).find_bypass() : bypass;
+}
+
+void set_state(const LinkMonitor& links, const std::string& outage_reason,
+               const std::string& bypass, BridgeReport& report) {
   report.state = outage_reason.empty() ? "forwarding" : "disconnected";
   report.failure_reason = outage_reason;
   for (std::size_t index = 0; index < report.devices.size(); ++index) {
@@ -42,6 +50,18 @@ void set_state(const LinkMonitor& links, const std::string& outage_reason, Bridg
       report.failure_reason = fmt::format("the link of device '{}' is down", device.name);
     }
   }
+  if (!bypass.empty()) {
+    report.state = "bypassed";
+    report.failure_reason = bypass;
+  }
+}
+
+std::string format_log_line(const BridgeReport& report) {
+  if (report.failure_reason.empty()) {
+    return "forwarding";
+  }
+  return (report.state == "bypassed" ? "warning: " : "warning: not forwarding: ") +
+         report.failure_reason;
 }
 
 }  // namespace
@@ -55,27 +75,31 @@ BridgeReport run_bridge(const BridgeOptions& options, const std::atomic<bool>& i
   LinkMonitor links({&backend->get_link(0), &backend->get_link(1)}, options.propagates_link_state);
   ForwarderPool pool(options, *backend);
   pool.start_threads();
-  // Returns the reason why the bridge does not forward, if any.
+  std::string bypass;
+  TimePoint bypass_check_time = Clock::now();
+  // Returns the line that the log has for the new state.
   const auto update_state = [&] {
+    if (Clock::now() >= bypass_check_time) {
+      bypass = find_bypass(*backend);
+      bypass_check_time = Clock::now() + kBypassCheckInterval;
+    }
     const std::string outage_reason = pool.get_outage_reason();
     links.update_links(outage_reason.empty(), Clock::now());
     backend->poll_devices();
     BridgeReport report = pool.add_statistics(description);
-    set_state(links, outage_reason, report);
+    set_state(links, outage_reason, bypass, report);
     publish_report(report);
-    return report.failure_reason;
+    return format_log_line(report);
   };
   update_state();
   // Unlike fmt::print(), this does not throw if the log is unwritable.
   std::fprintf(stderr, "bridging %s and %s\n", description.devices[0].name.c_str(),
                description.devices[1].name.c_str());
 
-  std::string logged_reason;
+  std::string logged_line = format_log_line({});
   while (!is_stopped && !pool.has_failed()) {
-    if (const std::string reason = update_state(); std::exchange(logged_reason, reason) != reason) {
-      std::fprintf(stderr, "%s%s\n",
-                   logged_reason.empty() ? "forwarding" : "warning: not forwarding: ",
-                   logged_reason.c_str());
+    if (const std::string line = update_state(); std::exchange(logged_line, line) != line) {
+      std::fprintf(stderr, "%s\n", line.c_str());
     }
     std::this_thread::sleep_for(kSupervisionInterval);
   }

@@ -28,7 +28,8 @@ struct BridgeReport {
   std::int64_t pid = 0;
   /// "socket" or "dpdk".
   std::string backend;
-  /// "forwarding", "link_down" or "disconnected". A controller can replace it with "missing".
+  /// "forwarding", "link_down", "disconnected" or "bypassed". A controller can replace it with
+  /// "missing".
   std::string state;
   /// Empty in the state "forwarding".
   std::string failure_reason;

@@ -2,22 +2,20 @@
 
 #include <ifaddrs.h>
 #include <linux/ethtool.h>
-#include <linux/rtnetlink.h>
 #include <linux/sockios.h>
 #include <net/if.h>
-#include <net/if_arp.h>
 #include <netinet/in.h>
 #include <sys/ioctl.h>
 
 #include <algorithm>
 #include <array>
 #include <cstdio>
-#include <cstring>
 #include <memory>
 #include <stdexcept>
 
 #include <fmt/core.h>
 
+#include "traffic/bridge/kernel_bypass.h"
 #include "transport/file_descriptor.h"
 
 namespace flowring::bridge {
@@ -25,42 +23,6 @@ namespace {
 
 /// The kernel's feature masks have 64 bits.
 constexpr std::uint32_t kFeatureBlockCount = 2;
-
-struct LinkMessage {
-  nlmsghdr header;
-  ifinfomsg link;
-  std::array<char, 16384> attributes;
-};
-
-LinkMessage query_link(const NetworkDevice& device) {
-  const FileDescriptor socket(check_system_call(
-      ::socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC, NETLINK_ROUTE), "socket(AF_NETLINK)"));
-  LinkMessage message{};
-  message.header = {NLMSG_LENGTH(sizeof(ifinfomsg)), RTM_GETLINK, NLM_F_REQUEST, 0, 0};
-  message.link.ifi_index = device.get_index();
-  check_system_call(::send(socket.get(), &message, message.header.nlmsg_len, 0), "RTM_GETLINK");
-  check_system_call(::recv(socket.get(), &message, sizeof message, 0), "RTM_GETLINK");
-  if (message.header.nlmsg_type == NLMSG_ERROR) {
-    throw std::runtime_error(fmt::format("device '{}' no longer exists", device.get_name()));
-  }
-  if (message.header.nlmsg_type != RTM_NEWLINK || message.header.nlmsg_len > sizeof message) {
-    throw std::runtime_error(fmt::format("RTM_GETLINK failed for device '{}'", device.get_name()));
-  }
-  return message;
-}
-
-/// Returns 0 if the attribute is absent.
-int read_integer_attribute(LinkMessage& message, int type) {
-  int value = 0;
-  auto length = static_cast<int>(IFLA_PAYLOAD(&message.header));
-  for (rtattr* attribute = IFLA_RTA(&message.link); RTA_OK(attribute, length);
-       attribute = RTA_NEXT(attribute, length)) {
-    if (attribute->rta_type == type) {
-      std::memcpy(&value, RTA_DATA(attribute), sizeof value);
-    }
-  }
-  return value;
-}
 
 bool has_ip_address(const std::string& name) {
   ifaddrs* list = nullptr;
@@ -87,29 +49,31 @@ NetworkDevice::NetworkDevice(const std::string& name)
     throw std::runtime_error(fmt::format("device '{}' does not exist", name));
   }
   name_ = primary_name.data();  // `name` may be an alternative name, which `iifname` ignores.
-  LinkMessage message = query_link(*this);
-  if (message.link.ifi_type != ARPHRD_ETHER) {
+  const LinkDescription link = read_description();
+  if (!link.is_ethernet) {
     throw std::runtime_error(fmt::format("device '{}' is not an Ethernet device", name));
   }
-  if (read_integer_attribute(message, IFLA_MASTER) != 0) {
-    throw std::runtime_error(fmt::format(
-        "device '{0}' is a port of another device, through which its frames would bypass the "
-        "policy; run 'ip link set {0} nomaster'",
-        name));
+  if (const std::string bypass = find_kernel_bypass(index_); !bypass.empty()) {
+    throw std::runtime_error(bypass);
   }
-  mtu_ = read_integer_attribute(message, IFLA_MTU);
+  mtu_ = link.mtu;
   if (has_ip_address(name_)) {
     std::fprintf(stderr,
                  "warning: device '%s' has an IP address; the policy does not apply to packets "
-                 "that this host receives or routes\n",
+                 "that this host receives\n",
                  name_.c_str());
   }
 }
 
-bool NetworkDevice::has_carrier() const {
-  constexpr unsigned kLowerUpFlag = 1U << 16U;  // IFF_LOWER_UP, which <net/if.h> lacks.
-  return (query_link(*this).link.ifi_flags & kLowerUpFlag) != 0;
+LinkDescription NetworkDevice::read_description() const {
+  std::optional<LinkDescription> link = query_link(index_);
+  if (!link) {
+    throw std::runtime_error(fmt::format("device '{}' no longer exists", name_));
+  }
+  return std::move(*link);
 }
+
+std::string NetworkDevice::find_bypass() const { return find_kernel_bypass(index_); }
 
 void NetworkDevice::set_enabled(bool is_enabled) {
   const std::string operation = fmt::format(
@@ -155,9 +119,13 @@ std::optional<std::uint64_t> NetworkDevice::read_active_features() const {
   return std::uint64_t{state.blocks[1].active} << 32U | state.blocks[0].active;
 }
 
-void NetworkDevice::disable_vlan_stripping() const {
-  const std::string operation = fmt::format("cannot turn off VLAN stripping of device '{}'", name_);
-  const std::uint64_t mask = find_features({"rx-vlan-hw-parse", "rx-vlan-stag-hw-parse"});
+void NetworkDevice::disable_features(std::initializer_list<std::string_view> names,
+                                     const std::string& operation) const {
+  const std::uint64_t mask = find_features(names);
+  const auto is_any_active = [&] { return (read_active_features().value_or(mask) & mask) != 0; };
+  if (!is_any_active()) {
+    return;  // A change requires CAP_NET_ADMIN.
+  }
   struct {
     std::uint32_t command = ETHTOOL_SFEATURES, size = kFeatureBlockCount;
     std::array<ethtool_set_features_block, kFeatureBlockCount> blocks{};
@@ -165,7 +133,7 @@ void NetworkDevice::disable_vlan_stripping() const {
   change.blocks[0].valid = static_cast<std::uint32_t>(mask);
   change.blocks[1].valid = static_cast<std::uint32_t>(mask >> 32U);
   check_system_call(call_ethtool(&change), operation);
-  if ((read_active_features().value_or(mask) & mask) != 0) {
+  if (is_any_active()) {
     throw std::runtime_error(operation);
   }
 }

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "traffic/bridge/backend.h"
+#include "traffic/bridge/link_description.h"
 
 struct ifreq;
 
@@ -12,8 +13,8 @@ namespace flowring::bridge {
 /// A device of the kernel. It ceases to exist when it is deleted or moved to another namespace.
 class NetworkDevice final : public DeviceLink {
  public:
-  /// Throws std::runtime_error unless `name` is an Ethernet device of this network namespace that
-  /// is not a port of another device. A kernel bridge would forward its frames without a verdict.
+  /// Throws std::runtime_error unless `name` is an Ethernet device of this network namespace whose
+  /// frames the kernel does not forward.
   /// Prints a warning if it has an IPv4 address, or an IPv6 address that is not link-local.
   explicit NetworkDevice(const std::string& name);
 
@@ -25,15 +26,19 @@ class NetworkDevice final : public DeviceLink {
   std::uint64_t find_features(std::initializer_list<std::string_view> names) const;
   /// Returns nullopt if the device no longer exists.
   std::optional<std::uint64_t> read_active_features() const;
-  /// Leaves VLAN tags in received frames. XDP cannot see a tag that the device has removed.
-  void disable_vlan_stripping() const;
+  /// Throws std::runtime_error, whose message begins with `operation`, if one stays active.
+  void disable_features(std::initializer_list<std::string_view> names,
+                        const std::string& operation) const;
+  /// Throws std::runtime_error if the device no longer exists.
+  LinkDescription read_description() const;
 
   /// Removes the ports from the hash that selects a receive queue. Returns false if the device may
   /// still use them.
   bool hash_only_addresses() const;
 
   const std::string& get_name() const override { return name_; }
-  bool has_carrier() const override;
+  bool has_carrier() const override { return read_description().has_carrier; }
+  std::string find_bypass() const override;
   void set_enabled(bool is_enabled) override;
 
  private:

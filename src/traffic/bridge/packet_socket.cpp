@@ -16,6 +16,7 @@
 
 #include <fmt/core.h>
 
+#include "traffic/bridge/combined_udp.h"
 #include "traffic/bridge/fanout_program.h"
 #include "traffic/bridge/flow_backlog.h"
 #include "traffic/bridge/frame_hasher.h"
@@ -355,6 +356,7 @@ class SocketBackend final : public Backend {
   explicit SocketBackend(const BridgeOptions& options)
       : devices_{NetworkDevice(options.device_names[0]), NetworkDevice(options.device_names[1])} {
     check_device_pair(devices_[0], devices_[1]);
+    std::ranges::for_each(devices_, prevent_combined_udp_loss);
     for (std::size_t index = 0; index < 2 * options.thread_count; ++index) {
       queues_.emplace_back(devices_[index % 2], devices_[1 - index % 2], offloads_[1 - index % 2],
                            output_sockets_[index % 2], options.buffer_bytes);

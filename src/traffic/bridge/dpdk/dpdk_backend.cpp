@@ -8,18 +8,13 @@
 #include <fmt/core.h>
 
 #include "base/prefetch.h"
+#include "traffic/bridge/dpdk/checksum_flags.h"
 #include "traffic/bridge/dpdk/port_pair.h"
 #include "traffic/bridge/dpdk_module.h"
 #include "traffic/bridge/transmit_backlog.h"
 
 namespace flowring::bridge {
 namespace {
-
-bool is_checksum_verified(const rte_mbuf& buffer) {
-  // RTE_MBUF_F_RX_L4_CKSUM_NONE, which means verified by other means, includes the first flag.
-  return (buffer.ol_flags & RTE_MBUF_F_RX_L4_CKSUM_GOOD) != 0 &&
-         (buffer.ol_flags & RTE_MBUF_F_RX_IP_CKSUM_MASK) != RTE_MBUF_F_RX_IP_CKSUM_BAD;
-}
 
 /// A FrameBuffer is the rte_mbuf in which the frame was received.
 class alignas(64) DpdkQueue final : public FrameQueue {
@@ -45,7 +40,7 @@ class alignas(64) DpdkQueue final : public FrameQueue {
       frames[frame_count++] = {reinterpret_cast<FrameBuffer*>(buffer),
                                {bytes, buffer->data_len},
                                pool_.elt_size,
-                               is_checksum_verified(*buffer)};
+                               dpdk::is_checksum_verified(*buffer)};
     }
     return frame_count;
   }

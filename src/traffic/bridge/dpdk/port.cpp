@@ -4,6 +4,7 @@
 #include <rte_ethdev.h>
 #include <rte_pci.h>
 
+#include <sstream>
 #include <system_error>
 #include <utility>
 
@@ -43,6 +44,20 @@ rte_eth_conf make_config(const rte_eth_dev_info& info, bool is_pci_device, std::
   return config;
 }
 
+/// Throws as NetworkDevice(), for each kernel device that `driver_arguments` name as an input.
+std::vector<NetworkDevice> open_source_devices(const std::string& driver_arguments) {
+  std::vector<NetworkDevice> devices;
+  std::istringstream input(driver_arguments);
+  for (std::string argument; std::getline(input, argument, ',');) {
+    for (const std::string_view key : {"iface=", "rx_iface=", "rx_iface_in="}) {
+      if (argument.starts_with(key)) {
+        devices.emplace_back(argument.substr(key.size()));
+      }
+    }
+  }
+  return devices;
+}
+
 }  // namespace
 
 void check_result(int result, std::string_view operation) {
@@ -60,7 +75,15 @@ Port::Port(const std::string& specification)
     name_ = name.data();
     is_pci_device_ = true;
   } else if (!name_.starts_with("net_") || ::if_nametoindex(specification.c_str()) != 0) {
+    driver_arguments_.clear();  // A kernel device's name may have a comma.
     name_ = fmt::format("net_af_xdp{}", kernel_device_.emplace(specification).get_index());
+  } else if (uses_af_xdp() || name_.starts_with("net_pcap")) {
+    source_devices_ = open_source_devices(driver_arguments_);
+  }
+  // In zero-copy mode, the kernel discards each buffer that crosses into a page without a
+  // contiguous DMA address, until the queue has none left. See journal/bridge-platform-limits.md.
+  if (uses_af_xdp()) {
+    driver_arguments_ += ",force_copy=1";
   }
 }
 
@@ -93,8 +116,8 @@ std::string Port::make_eal_argument(std::size_t queue_count) const {
         "{2}'",
         kernel_device_->get_name(), count, queue_count));
   }
-  return fmt::format("--vdev={},iface={},queue_count={}", name_, kernel_device_->get_name(),
-                     queue_count);
+  return fmt::format("--vdev={},iface={},queue_count={}{}", name_, kernel_device_->get_name(),
+                     queue_count, driver_arguments_);
 }
 
 void Port::start_queues(std::span<rte_mempool* const> pools, std::uint32_t mtu) {
@@ -103,7 +126,7 @@ void Port::start_queues(std::span<rte_mempool* const> pools, std::uint32_t mtu) 
   if (!is_open_) {
     throw std::runtime_error(fmt::format(
         "DPDK cannot open device '{}': check its arguments, that its driver (librte-net-*) is "
-        "installed, and that a PCI device is bound to vfio-pci",
+        "installed, and that a PCI device other than a ConnectX is bound to vfio-pci",
         name));
   }
   if (kernel_device_) {
@@ -111,7 +134,10 @@ void Port::start_queues(std::span<rte_mempool* const> pools, std::uint32_t mtu) 
       throw std::runtime_error(fmt::format("the MTU of device '{}' is {}, which exceeds --mtu={}",
                                            name, kernel_device_->get_mtu(), mtu));
     }
-    kernel_device_->disable_vlan_stripping();
+    // XDP cannot see a tag that the device has removed.
+    kernel_device_->disable_features(
+        {"rx-vlan-hw-parse", "rx-vlan-stag-hw-parse"},
+        fmt::format("cannot turn off VLAN stripping of device '{}'", name));
   }
   const auto queue_count = static_cast<std::uint16_t>(pools.size());
   const std::string operation =
@@ -148,6 +174,15 @@ bool Port::has_carrier() const {
   }
   rte_eth_link link{};
   return rte_eth_link_get_nowait(id_, &link) == 0 && link.link_status == RTE_ETH_LINK_UP;
+}
+
+std::string Port::find_bypass() const {
+  for (const NetworkDevice& device : source_devices_) {
+    if (std::string bypass = device.find_bypass(); !bypass.empty()) {
+      return bypass;
+    }
+  }
+  return "";
 }
 
 void Port::set_enabled(bool is_enabled) {

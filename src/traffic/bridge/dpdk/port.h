@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <vector>
 
 #include "traffic/bridge/network_device.h"
 
@@ -25,6 +26,7 @@ class Port final : private DeviceLink {
   Port& operator=(const Port&) = delete;
 
   bool is_pci_device() const { return is_pci_device_; }
+  bool uses_af_xdp() const { return name_.starts_with("net_af_xdp"); }
   const std::optional<NetworkDevice>& get_kernel_device() const { return kernel_device_; }
   DeviceLink& get_link();
 
@@ -40,6 +42,7 @@ class Port final : private DeviceLink {
  private:
   const std::string& get_name() const override { return name_; }
   bool has_carrier() const override;
+  std::string find_bypass() const override;
   void set_enabled(bool is_enabled) override;
 
   /// DPDK's name of the device.
@@ -48,6 +51,8 @@ class Port final : private DeviceLink {
   std::string driver_arguments_;
   bool is_pci_device_ = false;
   std::optional<NetworkDevice> kernel_device_;
+  /// The kernel devices from which a virtual device receives.
+  std::vector<NetworkDevice> source_devices_;
   bool is_open_ = false;
   std::uint16_t id_ = 0;
 };

@@ -1,5 +1,6 @@
 #include "traffic/bridge/dpdk/port_pair.h"
 
+#include <linux/bpf.h>
 #include <rte_eal.h>
 #include <rte_errno.h>
 #include <rte_ethdev.h>
@@ -27,10 +28,15 @@ struct PoolSize {
   std::size_t buffer_count;
 };
 
-PoolSize compute_pool_size(const BridgeOptions& options, std::size_t queue_count) {
-  // Many devices round the size of a buffer down to a multiple of 1 KiB.
+PoolSize compute_pool_size(const BridgeOptions& options, std::size_t queue_count,
+                           bool uses_af_xdp) {
+  const std::uint32_t frame_size = options.dpdk.mtu + kFrameOverhead;
+  // Many devices round the size of a buffer down to a multiple of 1 KiB. AF_XDP does not, but
+  // reserves headroom of its own, and allows at most a page.
   const auto data_room = static_cast<std::uint16_t>(
-      RTE_PKTMBUF_HEADROOM + (options.dpdk.mtu + kFrameOverhead + 1023) / 1024 * 1024);
+      RTE_PKTMBUF_HEADROOM +
+      std::max<std::uint32_t>((frame_size + 1023) / 1024 * 1024,
+                              uses_af_xdp ? frame_size + XDP_PACKET_HEADROOM : 0));
   const std::size_t queues_per_thread =
       (queue_count + options.thread_count - 1) / options.thread_count;
   return {data_room, options.buffer_bytes / (sizeof(rte_mbuf) + data_room) +
@@ -101,7 +107,8 @@ PortPair::PortPair(const BridgeOptions& options)
     throw std::invalid_argument(fmt::format("--queues={} must be at least --threads={}",
                                             queue_count, options.thread_count));
   }
-  const PoolSize pool_size = compute_pool_size(options, queue_count);
+  const PoolSize pool_size =
+      compute_pool_size(options, queue_count, first.uses_af_xdp() || second.uses_af_xdp());
 
   std::vector arguments = {first.make_eal_argument(queue_count),
                            second.make_eal_argument(queue_count)};
