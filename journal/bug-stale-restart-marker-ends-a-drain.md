@@ -1,5 +1,7 @@
 # A stale restart marker made `restart --rolling` end a drain
 
+Superseded by [commands-outlast-a-process.md](commands-outlast-a-process.md).
+
 **Found by** an independent test of the control plane's fixes.
 
 **How it showed.** After an interrupted `card restart`, `card resume` and `card drain`, a rolling restart left the card active.

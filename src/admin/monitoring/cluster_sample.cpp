@@ -13,6 +13,7 @@ constexpr std::size_t kMaxRuleTextBytes = 120;
 constexpr std::uint32_t kMaxSegmentCount = 1024;
 
 RingSegment::Health get_health(const Assignment& assignment, const MemberTable& members) {
+  if (is_unreachable(assignment, members)) return RingSegment::Health::kUnreachable;
   if (is_degraded(assignment, members)) return RingSegment::Health::kDegraded;
   return assignment.replicas.size() > 1 || assignment.transfer_source != kNoNode
              ? RingSegment::Health::kMoving

@@ -21,7 +21,7 @@ struct RuleDescription {
 
 /// Consecutive partitions, as the dashboard draws them.
 struct RingSegment {
-  enum class Health : std::uint8_t { kReplicated, kMoving, kDegraded };
+  enum class Health : std::uint8_t { kReplicated, kMoving, kDegraded, kUnreachable };
 
   CardId owner = 0;                     ///< Of the first partition; 0 if it has none.
   Health health = Health::kReplicated;  ///< The worst of the partitions.

@@ -112,8 +112,8 @@ void check_verdicts(const ClusterStatus& status, Problems& problems) {
         {kCritical,
          "packets_failing",
          fmt::format("{}% of packets ({} in the last {} s) {} with {}: {}",
-                     percent < 1 ? "under 1" : fmt::format("{:.0f}", percent), count,
-                     kRecentDuration.count(),
+                     percent < 1 ? "under 1" : fmt::format("{:.0f}", percent),
+                     fmt::group_digits(count), kRecentDuration.count(),
                      get_action(verdict) == Action::kRefused ? "were refused" : "timed out", reason,
                      describe_failure_cause(get_reason(verdict))),
          {{"action", std::string(to_string(get_action(verdict)))}, {"reason", reason}}});
@@ -148,6 +148,8 @@ void check_partitions(const ClusterStatus& status, Problems& problems) {
       lost_count += event.lost_partition_count;
     }
   }
+  // The events outlast a start of the cluster, but its total does not.
+  lost_count = std::min(lost_count, status.lost_partition_count);
   if (lost_count != 0) {
     problems.push_back({kCritical, "partitions_lost",
                         fmt::format("{} partitions lost connections in the last {} minutes: every "
@@ -278,7 +280,7 @@ void check_bridge(const bridge::BridgeReport& report, Problems& problems) {
     problems.push_back({kWarning,
                         "bridge_losing_frames",
                         fmt::format("bridge {} lost {} frames in the last {} s: {}", report.name,
-                                    count, kRecentDuration.count(), outcome),
+                                    fmt::group_digits(count), kRecentDuration.count(), outcome),
                         {{"bridge", report.name}, {"outcome", outcome}}});
   }
 }

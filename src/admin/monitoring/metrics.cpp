@@ -177,6 +177,9 @@ void add_cluster_metrics(const ClusterStatus& status, MetricSet& metrics) {
                     status.is_store_available);
   metrics.add_gauge("rebalancing", "1 during a rebalance or repair.", status.is_rebalancing);
   metrics.add_gauge("connections", "Live records, each counted once.", status.connection_count);
+  metrics.add_gauge("uncounted_partitions",
+                    "Partitions whose records flowring_connections may lack.",
+                    status.uncounted_partition_count);
   metrics.add_gauge("degraded_partitions", "Partitions with fewer than two complete copies.",
                     status.degraded_partition_count);
   metrics.add_gauge("moving_partitions", "Partitions that have yet to reach their planned cards.",

@@ -49,7 +49,7 @@ void EventReporter::report_changes(const StateChange& change) {
     report_change("the settings changed");
   }
   if (policy_version_ != state_.get_active_policy().version) {
-    report_change(fmt::format("policy_version={} is active", state_.get_active_policy().version));
+    report_change(fmt::format("policy version {} is active", state_.get_active_policy().version));
   }
   if (state_.get_lost_partition_count() > lost_partition_count_) {
     const std::uint64_t count = state_.get_lost_partition_count() - lost_partition_count_;

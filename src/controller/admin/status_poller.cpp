@@ -32,6 +32,25 @@ std::vector<NodeAddress> list_missing_controllers(const ControllerContext& conte
   return addresses;
 }
 
+/// While a service card that holds records is silent, packets also wait in the cards that send to
+/// it. Such a backlog does not show that those are slow.
+void clear_derived_slowness(ClusterStatus& status) {
+  const auto is_silent = [](const MemberStatus& card) {
+    return card.member.is_reachable() && !card.is_fresh && card.statistics.owned_record_count != 0;
+  };
+  if (status.uncounted_partition_count == 0 &&
+      std::ranges::none_of(status.service_cards, is_silent)) {
+    return;
+  }
+  for (auto* cards : {&status.service_cards, &status.interface_cards, &status.embedded_cards}) {
+    for (MemberStatus& card : *cards) {
+      if (card.member.is_reachable() && card.is_fresh) {
+        card.slowness_reason.clear();
+      }
+    }
+  }
+}
+
 }  // namespace
 
 void StatusPoller::cancel_command(AdminCommandId id) {
@@ -164,6 +183,7 @@ ClusterStatus StatusPoller::make_status(TimePoint now) const {
     status.connection_count += member_status.statistics.owned_record_count;
     get_role_list(status, member).push_back(std::move(member_status));
   }
+  clear_derived_slowness(status);
   status.unplaceable_connections = find_unplaceable_connections(status.service_cards);
   return status;
 }

@@ -57,15 +57,17 @@ std::uint32_t count_degraded_partitions(const AssignmentTable& assignments,
   return count;
 }
 
+bool is_unreachable(const Assignment& assignment, const MemberTable& members) {
+  const auto is_usable = std::bind_front(is_usable_copy, std::cref(members));
+  return !is_usable(assignment.owner) && std::ranges::none_of(assignment.replicas, is_usable) &&
+         std::ranges::none_of(assignment.retired_copies, is_usable, &RetiredCopy::copy);
+}
+
 std::uint32_t count_unreachable_partitions(const AssignmentTable& assignments,
                                            const MemberTable& members) {
-  const auto is_usable = std::bind_front(is_usable_copy, std::cref(members));
   std::uint32_t count = 0;
   for (const auto& [range, assignment] : assignments.get_runs()) {
-    if (!is_usable(assignment.owner) && std::ranges::none_of(assignment.replicas, is_usable) &&
-        std::ranges::none_of(assignment.retired_copies, is_usable, &RetiredCopy::copy)) {
-      count += range.end - range.begin;
-    }
+    count += is_unreachable(assignment, members) ? range.end - range.begin : 0;
   }
   return count;
 }

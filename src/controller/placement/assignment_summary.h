@@ -44,7 +44,8 @@ bool is_degraded(const Assignment& assignment, const MemberTable& members);
 std::uint32_t count_degraded_partitions(const AssignmentTable& assignments,
                                         const MemberTable& members);
 
-/// Counts the partitions without a complete copy, live or retired, on a reachable card.
+/// Returns true unless a complete copy, live or retired, is on a reachable card.
+bool is_unreachable(const Assignment& assignment, const MemberTable& members);
 std::uint32_t count_unreachable_partitions(const AssignmentTable& assignments,
                                            const MemberTable& members);
 

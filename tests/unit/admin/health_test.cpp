@@ -114,12 +114,24 @@ TEST_F(HealthTest, blocked_repair_names_its_cause) {
 TEST_F(HealthTest, loss_is_critical_for_15_minutes) {
   ClusterEvent& event = status_.events.emplace_back();
   event.kind = ClusterEvent::Kind::kLoss;
-  event.lost_partition_count = 5;
+  status_.lost_partition_count = event.lost_partition_count = 5;
   status_.is_rebalancing = true;
   status_.unix_time_ms = 15min / 1ms - 1;
   EXPECT_THAT(describe_health(), StartsWith("critical [partitions_lost] 5 partitions"));
   ++status_.unix_time_ms;
   EXPECT_EQ(describe_health(), "rebalancing");
+}
+
+TEST_F(HealthTest, loss_before_the_start_of_the_cluster_is_no_problem) {
+  status_.events = {{.kind = ClusterEvent::Kind::kLoss,
+                     .message = "",
+                     .outcome = "",
+                     .end_unix_time_ms = 0,
+                     .lost_partition_count = 100}};
+  EXPECT_EQ(describe_health(), "healthy");
+  status_.events.push_back(status_.events.front());
+  status_.lost_partition_count = status_.events.back().lost_partition_count = 5;
+  EXPECT_THAT(describe_health(), StartsWith("critical [partitions_lost] 5 partitions"));
 }
 
 TEST_F(HealthTest, bridge_is_a_problem_while_it_loses_frames_or_is_missing) {

@@ -1,14 +1,14 @@
 // Draws the time series, the load per card and the ring as SVG.
 
 import { createHtml, createSvg, formatInteger, formatPercent } from "./elements.js";
-import { getStateClass, hasFailed, sumValues } from "./rates.js";
+import { getStateClass, hasFailed, isInService, sumValues } from "./rates.js";
 
 const PLOT = { left: 50, top: 8, bottom: 128, height: 148 };
 const GRID_INTERVAL_COUNT = 4;
 const MIN_TIME_RANGE_SECONDS = 30;
 const MIN_LABELLED_BAR_WIDTH = 22;
 /** By RingSegment::Health. */
-const HEALTH_CLASSES = [null, "warning", "critical"];
+const HEALTH_CLASSES = [null, "warning", "critical", "unreachable"];
 
 // A scale has ticks, and maps a value to a fraction of the height. `values` are positive.
 
@@ -151,7 +151,7 @@ export function drawRing(svg, cluster) {
   const healthArcs = findRuns(cluster.ring_health)
     .filter((run) => HEALTH_CLASSES[run.value])
     .map((run) => createArc(run, 141, { class: HEALTH_CLASSES[run.value], "stroke-width": 9 }));
-  const cardCount = cluster.serviceCards.filter((card) => !hasFailed(card)).length;
+  const cardCount = cluster.serviceCards.filter(isInService).length;
   svg.replaceChildren(
     ...ownerArcs,
     ...healthArcs,

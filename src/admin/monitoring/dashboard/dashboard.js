@@ -7,7 +7,7 @@ import {
   createHtml, formatCount, formatInteger, formatPercent, formatSeconds, getElement,
 } from "./elements.js";
 import { showEvents, showHealthState, showProblems } from "./health.js";
-import { deriveRates, hasFailed, hasMissedPoll, sumValues } from "./rates.js";
+import { deriveRates, hasFailed, hasMissedPoll, isInService, sumValues } from "./rates.js";
 
 const HISTORY_SECONDS = 300;
 const REQUEST_TIMEOUT_MS = 10000;
@@ -55,15 +55,17 @@ const getAgeSeconds = () => getPageSeconds() - sampleTime;
 const isStale = () => 1000 * getAgeSeconds() > getPollIntervalMs() + MAX_RESPONSE_DELAY_MS;
 
 function showSummary() {
-  const { cards, point } = cluster;
-  const serviceCards = cluster.serviceCards.filter((card) => !hasFailed(card));
+  const { cards, point, uncounted_partition_count: uncountedCount } = cluster;
+  const serviceCards = cluster.serviceCards.filter(isInService);
   const formatShare = (countKey, limitKey) => formatPercent(
     sumValues(serviceCards.map((card) => card[countKey])) / sumValues(serviceCards.map((card) => card[limitKey])));
   const hostCount = new Set(cards.map((card) => card.host)).size;
   const tiles = [
     ["Packets per second", formatCount(point.packetRate),
       `${formatCount(point.failureRate)} refused or timed out`],
-    ["Connections", formatCount(cluster.connection_count),
+    uncountedCount ? ["Connections", `≥ ${formatCount(cluster.connection_count)}`,
+      `incomplete: ${formatInteger(uncountedCount)} partitions have no reachable, complete owner`,
+    ] : ["Connections", formatCount(cluster.connection_count),
       `table ${formatShare("record_count", "record_limit")} · ` +
       `half-open quota ${formatShare("unconfirmed_count", "unconfirmed_quota")}`],
     ["Verdict latency p99", formatSeconds(point.latencyP99), `p50 ${formatSeconds(point.latencyP50)}`],
@@ -168,8 +170,9 @@ async function refreshPage() {
       requestError = { message, leaderUrl: body.leader_url };
     }
   } catch (error) {
+    const cause = error.name === "TimeoutError" ? ` within ${REQUEST_TIMEOUT_MS / 1000} s` : `: ${error.message}`;
     requestError = {
-      message: `The controller does not answer: ${error.message}. \`flowring dashboard\` prints the leader's URL.`,
+      message: `The controller does not answer${cause}. \`flowring dashboard\` prints the leader's URL.`,
     };
   }
   showFreshness();

@@ -15,6 +15,18 @@ export function createSvg(tag, attributes, ...children) {
   return fillElement(element, attributes, children);
 }
 
+/** As replaceChildren(), but keeps each node whose text is unchanged, and so a selection in it. */
+export function updateChildren(parent, children) {
+  const oldChildren = [...parent.childNodes];
+  children.forEach((child, index) => {
+    const oldChild = oldChildren[index];
+    if (!oldChild) parent.append(child);
+    else if (oldChild.cloneNode().isEqualNode(child.cloneNode())) updateChildren(oldChild, [...child.childNodes]);
+    else oldChild.replaceWith(child);
+  });
+  for (const oldChild of oldChildren.slice(children.length)) oldChild.remove();
+}
+
 export const getElement = (id) => document.getElementById(id);
 
 // NaN stands for an unknown value.

@@ -1,6 +1,6 @@
 // Shows the controller's assessment of the cluster, and its events. The page judges nothing itself.
 
-import { createHtml, formatCount, getElement } from "./elements.js";
+import { createHtml, formatCount, getElement, updateChildren } from "./elements.js";
 
 const EVENT_CLASSES = { failure: "warning", loss: "critical" };
 const timeFormat = new Intl.DateTimeFormat("en", {
@@ -17,12 +17,12 @@ function showAddresses(id, rates) {
   const items = rates.map((rate) =>
     createHtml("span", {},
       createHtml("code", {}, rate.address), createHtml("small", {}, ` (${formatCount(rate.packets_per_second)}/s)`)));
-  getElement(id).replaceChildren(...(items.length > 0 ? items : ["None has more than a few percent."]));
+  updateChildren(getElement(id), items.length > 0 ? items : [new Text("None has more than a few percent.")]);
 }
 
 export function showProblems({ state, problems, refused_sources, refused_destinations }) {
   Object.assign(getElement("problem-panel"), { hidden: problems.length === 0, className: state });
-  getElement("problems").replaceChildren(...problems.map(({ severity, message }) =>
+  updateChildren(getElement("problems"), problems.map(({ severity, message }) =>
     createHtml("li", { class: `state ${severity}` }, capitalizeText(message))));
   getElement("refusals").hidden = refused_sources.length + refused_destinations.length === 0;
   showAddresses("refused-sources", refused_sources);
@@ -39,6 +39,6 @@ function createEventRow({ kind, unix_time_ms, message, outcome }) {
 export function showEvents(events) {
   for (const [id, hasFailures] of [["failures", true], ["changes", false]]) {
     const selectedEvents = events.filter(({ kind }) => kind in EVENT_CLASSES === hasFailures);
-    getElement(id).replaceChildren(...selectedEvents.reverse().map(createEventRow));
+    updateChildren(getElement(id), selectedEvents.reverse().map(createEventRow));
   }
 }

@@ -4,7 +4,12 @@ export const sumValues = (values) => values.reduce((sum, value) => sum + (value 
 
 export const hasFailed = (card) => card.state === "suspected" || card.state === "dead";
 
-export const hasMissedPoll = (card) => card?.state === "active" && !card.fresh;
+export const hasMissedPoll = (card) => card.state === "active" && !card.fresh;
+
+/** A drained card holds no records, and none can be placed on it. */
+export const isInService = (card) => !hasFailed(card) && card.state !== "drained";
+
+const mayGetPackets = (card) => card.state === "active" || card.state === "draining";
 
 export function getStateClass(card) {
   if (hasFailed(card)) return "critical";
@@ -55,19 +60,22 @@ export function deriveRates(sample, previous) {
   );
   const serviceCards = cards.filter((card) => card.role === "service card");
   const interfaceCards = cards.filter((card) => card.role === "interface card");
+  // A sum that lacks a card which served during the interval would look like a fall in traffic.
+  const measuredIncarnations = new Set(
+    interfaceCards.filter((card) => Number.isFinite(card.packetRate)).map((card) => card.incarnation));
+  const hasRates = measuredIncarnations.size > 0 && [...previous.interfaceCards, ...interfaceCards]
+    .every((card) => !mayGetPackets(card) || measuredIncarnations.has(card.incarnation));
   const verdictRates = new Map();
   for (const [verdict, rate] of interfaceCards.flatMap((card) => card.verdictRates)) {
-    verdictRates.set(verdict, (verdictRates.get(verdict) ?? 0) + rate);
+    verdictRates.set(verdict, hasRates ? (verdictRates.get(verdict) ?? 0) + rate : NaN);
   }
-  // A sum that lacks an active card would look like a fall in traffic.
-  const hasRates = interfaceCards.some((card) => Number.isFinite(card.packetRate)) &&
-    !interfaceCards.some((card) => hasMissedPoll(card) || hasMissedPoll(previousCards.get(card.incarnation)));
   const sumVerdictRates = (pattern) =>
     hasRates ? sumValues([...verdictRates].map(([verdict, rate]) => pattern.test(verdict) && rate)) : NaN;
   return {
     ...sample,
     cards,
     serviceCards,
+    interfaceCards,
     verdictRates,
     point: {
       packetRate: sumVerdictRates(/./),
