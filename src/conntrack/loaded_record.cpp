@@ -37,6 +37,11 @@ std::optional<RecordValue> make_loaded_value(LoadedRecord record, std::uint8_t p
     value.shared_flags = sctp_flags::kLoaded;
   } else {
     value.state = is_reply_seen ? kReplied : kUnreplied;
+    if (is_reply_seen) {  // Only UDP to port 53 reads these flags.
+      value.shared_flags =
+          (record.is_assured != 0 ? dns_flags::kLasting : 0) |
+          (std::uint32_t{record.timeout_s} * 1000 > timeouts.dns_ms ? dns_flags::kContinued : 0);
+    }
   }
   value.shared_flags |= RecordValue::kExactAgeFlag |
                         (is_reversed ? RecordValue::kOriginReversedFlag : 0) |

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "conntrack/connection_phase.h"
+#include "conntrack/dns_flow.h"
 #include "conntrack/loaded_record.h"
 #include "conntrack/protocol_state.h"
 #include "conntrack/record_policy.h"
@@ -12,11 +13,6 @@ namespace flowring {
 
 inline constexpr Verdict kFoundVerdict = make_verdict(Action::kAccept, Reason::kEstablished);
 inline constexpr Verdict kNotFoundVerdict = make_verdict(Action::kDrop, Reason::kUnknown);
-
-template <typename Address>
-bool has_dns_port(const FlowKey<Address>& key) {
-  return key.low_port == kDnsPort || key.high_port == kDnsPort;
-}
 
 /// Returns true if a flow of `protocol` can contain a packet of `kind`.
 template <typename Address>
@@ -311,6 +307,8 @@ class PacketDecider {
         store_devices();
       }
       result = apply_sctp_packet(decision_.value, event_);
+    } else if (is_dns_exchange(key_, decision_.value)) {
+      apply_dns_packet(decision_.value, compute_idle_ms(decision_.value, now_ms_));
     } else if (event_.kind == (is_reply ? PacketKind::kIcmpRequest : PacketKind::kIcmpReply)) {
       // The opposite query has another FlowId, so the descriptor names no request's type.
       reject_unknown_packet();
@@ -370,7 +368,7 @@ class PacketDecider {
     // The short timeout of DNS would lower get_min_steady_timeout_ms() for all other flows.
     const bool is_stable =
         value.state == RecordState::kReplied
-            ? key_.protocol != ip_protocol::kIcmpOf<Address> && !has_dns_port(key_)
+            ? key_.protocol != ip_protocol::kIcmpOf<Address> && !is_dns_exchange(key_, value)
             : value.state == RecordState::kEstablished &&
                   (value.shared_flags & (tcp_flags::kLastWasIgnoredSyn | tcp_flags::kRestarted)) ==
                       0;

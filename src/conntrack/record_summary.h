@@ -6,6 +6,7 @@
 #include <cstring>
 #include <utility>
 
+#include "conntrack/dns_flow.h"
 #include "conntrack/record.h"
 #include "conntrack/tcp_sequence.h"
 #include "conntrack/timeouts.h"
@@ -118,16 +119,16 @@ inline constexpr std::uint32_t kLinuxCloseTimeoutMs = 10'000;
 
 /// A connection is assured once it has qualified for its protocol's long timeout.
 template <typename Address>
-bool is_assured(const RecordSummary& replied_record) {
-  switch (replied_record.protocol) {
+bool is_assured(const FlowKey<Address>& key, const RecordValue& replied_value) {
+  switch (key.protocol) {
     case ip_protocol::kTcp:
-      return replied_record.state >= RecordState::kEstablished;
+      return replied_value.state >= RecordState::kEstablished;
     case ip_protocol::kSctp:
-      return is_sctp_assured(replied_record.state);
+      return is_sctp_assured(replied_value.state);
     case ip_protocol::kUdp:
-      return replied_record.destination_port != kDnsPort;
+      return !is_dns_exchange(key, replied_value);
     default:
-      return replied_record.protocol != ip_protocol::kIcmpOf<Address>;
+      return key.protocol != ip_protocol::kIcmpOf<Address>;
   }
 }
 
@@ -151,9 +152,8 @@ RecordSummary summarize_record(const Entry<Address>& entry, const Timeouts& time
     // A load takes an assured CLOSE with a longer time for a connection that has survived an RST.
     const bool is_ambiguous = value.state == RecordState::kClosed && !has_unverified_reset(value) &&
                               timeouts.tcp_closed_ms > kLinuxCloseTimeoutMs;
-    summary.status =
-        RecordSummary::kReplySeenFlag |
-        (is_assured<Address>(summary) && !is_ambiguous ? RecordSummary::kAssuredFlag : 0);
+    summary.status = RecordSummary::kReplySeenFlag |
+                     (is_assured(key, value) && !is_ambiguous ? RecordSummary::kAssuredFlag : 0);
   }
   if (is_sctp_state(value.state)) {
     summary.state = make_record_state(get_sctp_state(value.state));

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstdint>
 
+#include "conntrack/dns_flow.h"
 #include "conntrack/record.h"
 #include "conntrack/tcp_sequence.h"
 #include "conntrack/timeouts.h"
@@ -48,7 +49,7 @@ inline std::uint32_t get_state_timeout_ms(const FlowKey<Address>& key, const Rec
   if (key.protocol == ip_protocol::kUdp) {
     const std::uint32_t udp_ms =
         value.state == RecordState::kReplied ? timeouts.udp_replied_ms : timeouts.udp_unreplied_ms;
-    return apply_override(port == kDnsPort ? timeouts.dns_ms : udp_ms);
+    return apply_override(port == kDnsPort ? get_dns_timeout_ms(value, timeouts) : udp_ms);
   }
   return key.protocol == ip_protocol::kIcmpOf<Address> ? timeouts.icmp_ms : timeouts.other_ms;
 }

@@ -26,7 +26,7 @@ struct Timeouts {
   std::uint32_t tcp_closed_ms = 10'000;
   std::uint32_t udp_unreplied_ms = 30'000;
   std::uint32_t udp_replied_ms = 120'000;
-  std::uint32_t dns_ms = 10'000;  ///< UDP to port 53.
+  std::uint32_t dns_ms = 10'000;  ///< See get_dns_timeout_ms().
   std::uint32_t icmp_ms = 30'000;
   /// Indexed by SctpState.
   std::array<std::uint32_t, kSctpStateCount> sctp_ms = {10'000, 3'000, 3'000, 210'000,

@@ -20,7 +20,7 @@ void mark_if_transient(const FlowKey<Address>& key, RecordValue& value) {
                : value.state >= RecordState::kTimeWait && is_fully_closed(value);
   };
   if (is_unconfirmed(value.state) || is_closing() ||
-      (value.state == RecordState::kReplied && has_dns_port(key))) {
+      (value.state == RecordState::kReplied && is_dns_exchange(key, value))) {
     value.mark_exact_age();
   }
 }
