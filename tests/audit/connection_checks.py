@@ -42,7 +42,7 @@ TIMEOUT_NAMES = {
             Stage.ESTABLISHED: "tcp_established", Stage.HALF_CLOSED: "tcp_half_closed",
             Stage.CLOSED: "tcp_closed"},
     "udp": {Stage.OPENED: "udp_unreplied", Stage.REPLIED: "udp_replied"},
-    "dns": {Stage.OPENED: "dns", Stage.REPLIED: "dns"},
+    "dns": {Stage.OPENED: "udp_unreplied", Stage.REPLIED: "dns"},
 }
 
 

@@ -47,7 +47,7 @@ SCRIPTS = [
       for sequence in (2000, 3100)),
     ("udp", 8443, [(">data", "udp_unreplied")] * 3 + [("<data", "udp_replied")] * 4),
     ("udp", 8443, [(">data <data", "udp_replied")] + [("<data", "udp_replied")] * 4),
-    ("udp", 53, [(">data", "dns")] + [("<data", "dns")] * 4),
+    ("udp", 53, [(">data", "udp_unreplied")] + [("<data", "dns")] * 4),
 ]
 IPV4_SCRIPTS = [("udp", 8443, [(">later_fragment >first_fragment", "udp_unreplied"),
                                ("<first_fragment <later_fragment", "udp_replied")])]
