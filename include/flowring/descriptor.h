@@ -46,6 +46,7 @@ enum class PacketKind : std::uint8_t {
   kLoadRecord,
   /// An RST whose sequence number is the highest segment end that its sender has sent.
   kTcpRstAtSegmentEnd,
+  kSctpBundledHeartbeat = 31,  ///< The chunks of kSctpPayload, and a HEARTBEAT.
 
   // A kind is interpreted together with its protocol, so these share the values of similar ones.
   kSctpShutdown = kTcpFin,

@@ -79,6 +79,8 @@ constexpr auto kDefinitions = std::to_array<SettingDefinition>({
      "Idle timeout of TCP after one FIN"},
     {"tcp_closed_timeout_ms", &Timeouts::tcp_closed_ms, kMaxIdleTimeoutMs,
      "Idle timeout of closed or reset TCP"},
+    {"tcp_picked_up_timeout_ms", &Timeouts::tcp_picked_up_ms, kMaxIdleTimeoutMs,
+     "Idle timeout of TCP that was picked up in mid-stream, before a reply"},
     {"udp_unreplied_timeout_ms", &Timeouts::udp_unreplied_ms, kMaxIdleTimeoutMs,
      "Idle timeout of UDP before a reply"},
     {"udp_replied_timeout_ms", &Timeouts::udp_replied_ms, kMaxIdleTimeoutMs,

@@ -25,7 +25,7 @@ bool is_flow_packet(PacketKind kind, std::uint8_t protocol) {
     case ip_protocol::kSctp:
       return kind == PacketKind::kData || kind == PacketKind::kSctpShutdown ||
              kind == PacketKind::kSctpAbort || kind == PacketKind::kSctpHeartbeatRequest ||
-             kind == PacketKind::kSctpHeartbeatAck ||
+             kind == PacketKind::kSctpHeartbeatAck || kind == PacketKind::kSctpBundledHeartbeat ||
              (kind >= PacketKind::kSctpInit && kind < PacketKind::kSctpTagLookup);
     default:
       return kind == PacketKind::kData;
@@ -295,6 +295,10 @@ class PacketDecider {
       if (finishes_restart(is_reply) && !matches_opener() &&
           find_rule(TrackingState::kNew).is_accepted) [[unlikely]] {
         store_devices();
+      }
+      if (is_late_segment(decision_.value, event_.kind, compute_idle_ms(decision_.value, now_ms_)))
+          [[unlikely]] {
+        decision_.value.extra_flags |= tcp_flags::kLateSegment;
       }
       result = apply_tcp_packet(decision_.value, event_);
     } else if (key_.protocol == ip_protocol::kSctp) {

@@ -80,7 +80,7 @@ struct RecordValue {
   /// fragment has this bit.
   static constexpr std::uint8_t kExactAgeFlag = 0x80;
 
-  /// Bits of `extra_flags`.
+  /// Bits of `extra_flags`. Bit 2 belongs to TCP's state machine.
   /// kAuthenticatedFlag: the packet that opened the connection had an IPv6 authentication header.
   static constexpr std::uint8_t kAuthenticatedFlag = 0x01;
   /// kSavedStateFlag: only with kDirtyFlag. A second card has stored the record, apart from its

@@ -34,6 +34,9 @@ inline std::uint32_t get_state_timeout_ms(const FlowKey<Address>& key, const Rec
     return state == SctpState::kEstablished ? apply_override(sctp_ms) : sctp_ms;
   }
   if (value.state > RecordState::kEstablished) {
+    if (has_late_segment(value)) [[unlikely]] {
+      return std::max(timeouts.tcp_closed_ms, timeouts.tcp_half_closed_ms);
+    }
     return is_fully_closed(value) ? timeouts.tcp_closed_ms : timeouts.tcp_half_closed_ms;
   }
   if (value.state >= RecordState::kSynSent) {
@@ -43,8 +46,7 @@ inline std::uint32_t get_state_timeout_ms(const FlowKey<Address>& key, const Rec
     return timeouts.fragment_record_ms;
   }
   if (key.protocol == ip_protocol::kTcp) {
-    // Picked up: only one side is known to send.
-    return is_aborted_pickup(value) ? timeouts.tcp_closed_ms : timeouts.tcp_half_closed_ms;
+    return is_aborted_pickup(value) ? timeouts.tcp_closed_ms : timeouts.tcp_picked_up_ms;
   }
   if (key.protocol == ip_protocol::kUdp) {
     const std::uint32_t udp_ms =

@@ -94,6 +94,9 @@ class SctpTransition {
                  ? kSctpHeartbeatAck
                  : kSctpHeartbeatRequest;
     }
+    if (event_.kind == kSctpBundledHeartbeat) {  // It can teach a tag, but not contradict one.
+      return own_tag_ == 0 || own_tag_ == event_.sequence ? kSctpHeartbeatRequest : kSctpPayload;
+    }
     if (event_.kind != kSctpData) {
       return event_.kind;
     }

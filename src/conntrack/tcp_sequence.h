@@ -44,6 +44,9 @@ inline constexpr std::uint8_t kAcksSaved = RecordValue::kFixedAckFlag;
 /// closed connection until another segment of either side.
 inline constexpr std::uint8_t kProvisionalReset = RecordValue::kFixedAckFlag;
 
+/// A bit of `extra_flags`: a segment of this connection has satisfied is_late_segment().
+inline constexpr std::uint8_t kLateSegment = 0x04;
+
 static_assert(kAckCurrentPair == RecordValue::kVolatileFlags);
 
 }  // namespace tcp_flags
@@ -93,6 +96,22 @@ inline bool is_fully_closed(const RecordValue& value) {
 inline bool is_open_after_reset(const RecordValue& value) {
   return has_unverified_reset(value) && (value.shared_flags & tcp_flags::kFinSeenPair) == 0 &&
          (value.local_flags & tcp_flags::kLoadedHalfClosed) == 0;
+}
+
+inline bool is_closed_by_fins(const RecordValue& value) {
+  return value.state != RecordState::kClosed && is_fully_closed(value);
+}
+
+/// Returns true for a segment that shows a host to be retransmitting after both FINs. Its interval
+/// doubles each time, and would soon exceed the timeout of a closed connection.
+inline bool is_late_segment(const RecordValue& value, PacketKind kind, std::int64_t idle_ms) {
+  constexpr std::int64_t kMinIntervalMs = 3000;
+  return idle_ms >= kMinIntervalMs && is_closed_by_fins(value) && !value.is_listed() &&
+         (kind == PacketKind::kData || kind == PacketKind::kTcpFin);
+}
+
+inline bool has_late_segment(const RecordValue& value) {
+  return is_closed_by_fins(value) && (value.extra_flags & tcp_flags::kLateSegment) != 0;
 }
 
 /// Returns the size of the aligned range within which `max_ack` advances without a write. With 512

@@ -102,6 +102,7 @@ TransitionResult apply_syn_ack(RecordValue& value, const PacketEvent& event) {
     // The server has accepted the SYN, so the record's connection was over.
     value.shared_flags &= ~(tcp_flags::kFinSeenPair | tcp_flags::kUnverifiedReset);
     value.local_flags &= ~(tcp_flags::kAckCurrentPair | tcp_flags::kProvisionalReset);
+    value.extra_flags &= ~tcp_flags::kLateSegment;
     value.max_ack = {};
   } else if (!is_opening(value)) {
     return ignore_handshake_packet(value);  // A retransmission.

@@ -24,6 +24,7 @@ struct Timeouts {
   std::uint32_t tcp_established_ms = 7'440'000;
   std::uint32_t tcp_half_closed_ms = 240'000;
   std::uint32_t tcp_closed_ms = 10'000;
+  std::uint32_t tcp_picked_up_ms = 300'000;  ///< Until the first reply.
   std::uint32_t udp_unreplied_ms = 30'000;
   std::uint32_t udp_replied_ms = 120'000;
   std::uint32_t dns_ms = 10'000;  ///< See get_dns_timeout_ms().

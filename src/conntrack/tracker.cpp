@@ -33,6 +33,7 @@ bool has_state_change(const RecordValue& before, const RecordValue& after) {
   return ((before.shared_flags ^ after.shared_flags) & ~RecordValue::kExactAgeFlag) != 0 ||
          (((before.local_flags ^ after.local_flags) & kStateFlags) != 0 &&
           after.state != RecordState::kEstablished) ||
+         ((before.extra_flags ^ after.extra_flags) & tcp_flags::kLateSegment) != 0 ||
          before.is_listed() != after.is_listed() ||
          get_replicated_state(before.state) != get_replicated_state(after.state) ||
          (is_sctp_state(after.state) && before.max_ack != after.max_ack);

@@ -51,6 +51,7 @@ PacketKind classify_chunks(PacketView chunks) {
   constexpr std::size_t kChunkHeaderLength = 4;
   ChunkClass packet_class = {PacketKind::kInvalid, 0};
   bool must_be_alone = false;
+  bool has_heartbeat = false;
   for (bool is_first = true; chunks.get_captured_length() >= kChunkHeaderLength; is_first = false) {
     const auto [kind, priority] = classify_chunk(chunks);
     const std::size_t length = chunks.read_uint16(2);
@@ -61,12 +62,15 @@ PacketKind classify_chunks(PacketView chunks) {
     if (length == 0 || (must_be_first && !is_first)) {
       return PacketKind::kInvalid;
     }
+    has_heartbeat |= kind == PacketKind::kSctpHeartbeatRequest;
     if (priority > packet_class.priority) {
       packet_class = {kind, priority};
     }
     chunks = chunks.get_suffix((length + 3) / 4 * 4);
   }
-  return packet_class.kind;
+  return has_heartbeat && packet_class.kind == PacketKind::kSctpPayload
+             ? PacketKind::kSctpBundledHeartbeat
+             : packet_class.kind;
 }
 
 }  // namespace

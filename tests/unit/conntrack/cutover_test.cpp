@@ -126,7 +126,7 @@ TEST_F(CutoverTest, one_side_alone_cannot_confirm_a_picked_up_connection) {
     EXPECT_EQ(send_from_client(kind), "accept new");
     EXPECT_TRUE(is_unconfirmed(get_record().state));
   }
-  EXPECT_TRUE(has_record_after(239));
+  EXPECT_TRUE(has_record_after(299));
   EXPECT_FALSE(has_record_after(1));
   send_from_client();
   complete_handshake();

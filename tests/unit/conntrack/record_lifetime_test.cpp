@@ -240,6 +240,38 @@ TEST_F(RecordLifetimeTest, stray_syn_leaves_the_devices_of_an_open_connection) {
   EXPECT_FALSE(has_record());
 }
 
+TEST_F(RecordLifetimeTest, retransmissions_after_both_fins_pass_at_any_interval) {
+  for (const PacketKind kind : {kData, kTcpFin}) {
+    complete_handshake();
+    send_from_client(kTcpFin);
+    send_from_server(kTcpFin);
+    for (std::uint32_t interval_ms = 200; interval_ms < 120'000; interval_ms *= 2) {
+      tracker_.now_ms += interval_ms;
+      ASSERT_EQ(send_from_server(kind), "accept established") << interval_ms;
+      tracker_.fail_over();
+    }
+    expect_expiry_after(240);
+  }
+}
+
+TEST_F(RecordLifetimeTest, close_without_a_late_segment_has_the_closed_timeout) {
+  complete_handshake();
+  send_from_client(kTcpFin);
+  send_from_server(kTcpFin);
+  advance_time(3);
+  send_from_server(kTcpFin);
+  // The tuple's next connection continues in the same record.
+  send_from_client(kTcpSyn);
+  send_from_server(kTcpSynAck);
+  send_from_client();
+  send_from_client(kTcpFin);
+  advance_time(60);
+  send_from_server(kTcpFin);
+  advance_time(2);
+  send_from_client();
+  expect_expiry_after(10);
+}
+
 TEST_F(RecordLifetimeTest, handshake_between_two_loads_replaces_a_listed_closed_record) {
   for (const RecordState state : {kClosed, kTimeWait, kLastAck}) {
     load_record(state, 9);

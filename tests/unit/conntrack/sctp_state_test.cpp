@@ -35,6 +35,14 @@ class SctpStateTest : public TrackerFixture<Ipv4Address> {
   }
 };
 
+TEST_F(SctpStateTest, bundled_heartbeat_teaches_an_unknown_tag_and_opens_nothing) {
+  EXPECT_EQ(send_from_client(kSctpBundledHeartbeat, kClientTag), "drop unknown");
+  EXPECT_EQ(send_from_client(kSctpHeartbeatRequest, kClientTag), "accept new");
+  EXPECT_EQ(send_from_server(kSctpBundledHeartbeat, kServerTag), "accept established");
+  EXPECT_EQ(send_from_server(kSctpBundledHeartbeat, kServerTag + 1), "drop invalid");
+  EXPECT_EQ(send_from_server(kSctpPayload, kServerTag), "accept established");
+}
+
 TEST_F(SctpStateTest, resent_payload_is_not_verified_by_a_tag_of_a_later_write) {
   const auto send_payload = [&](bool is_from_client, std::uint64_t number, bool is_resent) {
     auto packet =
