@@ -298,7 +298,7 @@ class PacketDecider {
       }
       if (is_late_segment(decision_.value, event_.kind, compute_idle_ms(decision_.value, now_ms_)))
           [[unlikely]] {
-        decision_.value.extra_flags |= tcp_flags::kLateSegment;
+        decision_.value.local_flags |= tcp_flags::kLateSegment;
       }
       result = apply_tcp_packet(decision_.value, event_);
     } else if (key_.protocol == ip_protocol::kSctp) {

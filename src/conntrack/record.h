@@ -80,9 +80,12 @@ struct RecordValue {
   /// fragment has this bit.
   static constexpr std::uint8_t kExactAgeFlag = 0x80;
 
-  /// Bits of `extra_flags`. Bit 2 belongs to TCP's state machine.
+  /// Bits of `extra_flags`.
   /// kAuthenticatedFlag: the packet that opened the connection had an IPv6 authentication header.
   static constexpr std::uint8_t kAuthenticatedFlag = 0x01;
+  /// kLostAcksFlag: a failed owner may have seen higher TCP acknowledgement numbers than `max_ack`,
+  /// and segments from before its failure may still arrive. See Partition::get_current_value().
+  static constexpr std::uint8_t kLostAcksFlag = 0x02;
   /// kSavedStateFlag: only with kDirtyFlag. A second card has stored the record, apart from its
   /// idle timer, its acknowledgement numbers and their marks. Only the service card uses it.
   static constexpr std::uint8_t kSavedStateFlag = 0x04;
@@ -114,6 +117,7 @@ struct RecordValue {
            (is_sctp_state(state) && (local_flags & sctp_flags::kOpenedByReplySide) != 0);
   }
   bool is_authenticated() const { return (extra_flags & kAuthenticatedFlag) != 0; }
+  bool has_lost_acks() const { return (extra_flags & kLostAcksFlag) != 0; }
   bool is_listed() const { return (local_flags & kListedFlag) != 0; }
   /// No packet restarts the timer of a fragment record, so it needs no kExactAgeFlag.
   bool has_exact_age() const {
@@ -158,17 +162,30 @@ struct RecordValue {
   /// Makes the record count as expired even for a packet that has been waiting.
   void mark_expired(std::uint32_t now_ms) { set_deadline(now_ms - kDeadlineIdleMs / 16); }
 
+  /// Rule 9: allows for acknowledgements that a failed owner applied without a write.
+  void assume_lost_acks() {
+    // No number advances in a handshake. A picked-up connection is kUnreplied.
+    const bool may_have_advanced =
+        state == RecordState::kEstablished
+            ? (local_flags & kFixedAckFlag) == 0
+            : state == RecordState::kUnreplied ||
+                  (state > RecordState::kEstablished && is_tcp_state(state));
+    extra_flags |= may_have_advanced ? kLostAcksFlag : 0;
+    local_flags &= ~kVolatileFlags;
+  }
+
   /// Rule 9: allows for packets that a failed owner applied until `end_ms` without a write.
   void assume_lost_packets(std::uint32_t end_ms) {
     last_seen_ms = end_ms;
     shared_flags &= ~kExactAgeFlag;
-    local_flags = (local_flags & ~(kVolatileFlags | kSteadyFlag)) | kRestartedTimerFlag;
+    local_flags = (local_flags & ~kSteadyFlag) | kRestartedTimerFlag;
+    assume_lost_acks();
   }
 
   /// As assume_lost_packets(), for packets that would have been writes of this value.
   void assume_lost_writes(std::uint32_t end_ms) {
-    assume_lost_packets(end_ms);
     local_flags &= ~(state == RecordState::kEstablished ? kFixedAckFlag : 0);
+    assume_lost_packets(end_ms);
   }
 };
 

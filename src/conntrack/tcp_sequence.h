@@ -43,9 +43,8 @@ inline constexpr std::uint8_t kAcksSaved = RecordValue::kFixedAckFlag;
 /// Only with kUnverifiedReset: that RST is probably right, so the record has the timeout of a
 /// closed connection until another segment of either side.
 inline constexpr std::uint8_t kProvisionalReset = RecordValue::kFixedAckFlag;
-
-/// A bit of `extra_flags`: a segment of this connection has satisfied is_late_segment().
-inline constexpr std::uint8_t kLateSegment = 0x04;
+/// Only in kLastAck and kTimeWait: a segment has satisfied is_late_segment().
+inline constexpr std::uint8_t kLateSegment = RecordValue::kFixedAckFlag;
 
 static_assert(kAckCurrentPair == RecordValue::kVolatileFlags);
 
@@ -98,20 +97,16 @@ inline bool is_open_after_reset(const RecordValue& value) {
          (value.local_flags & tcp_flags::kLoadedHalfClosed) == 0;
 }
 
-inline bool is_closed_by_fins(const RecordValue& value) {
-  return value.state != RecordState::kClosed && is_fully_closed(value);
-}
-
 /// Returns true for a segment that shows a host to be retransmitting after both FINs. Its interval
 /// doubles each time, and would soon exceed the timeout of a closed connection.
 inline bool is_late_segment(const RecordValue& value, PacketKind kind, std::int64_t idle_ms) {
   constexpr std::int64_t kMinIntervalMs = 3000;
-  return idle_ms >= kMinIntervalMs && is_closed_by_fins(value) && !value.is_listed() &&
-         (kind == PacketKind::kData || kind == PacketKind::kTcpFin);
+  return idle_ms >= kMinIntervalMs && follows_second_fin(value.state) && is_fully_closed(value) &&
+         !value.is_listed() && (kind == PacketKind::kData || kind == PacketKind::kTcpFin);
 }
 
 inline bool has_late_segment(const RecordValue& value) {
-  return is_closed_by_fins(value) && (value.extra_flags & tcp_flags::kLateSegment) != 0;
+  return follows_second_fin(value.state) && (value.local_flags & tcp_flags::kLateSegment) != 0;
 }
 
 /// Returns the size of the aligned range within which `max_ack` advances without a write. With 512

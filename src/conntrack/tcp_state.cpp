@@ -47,7 +47,9 @@ void record_acknowledgement(RecordValue& value, const PacketEvent& event) {
 /// A host that still sends did not send the RST, or has answered it with a challenge ACK (RFC
 /// 5961). If the segment only crossed a right RST, the RST's sender answers it with an exact one.
 void undo_provisional_reset(RecordValue& value) {
-  value.local_flags &= ~tcp_flags::kProvisionalReset;
+  if (value.state == RecordState::kClosed) {
+    value.local_flags &= ~tcp_flags::kProvisionalReset;
+  }
 }
 
 /// Ends every valid transition: replaces the flags that describe the last packet.
@@ -102,7 +104,7 @@ TransitionResult apply_syn_ack(RecordValue& value, const PacketEvent& event) {
     // The server has accepted the SYN, so the record's connection was over.
     value.shared_flags &= ~(tcp_flags::kFinSeenPair | tcp_flags::kUnverifiedReset);
     value.local_flags &= ~(tcp_flags::kAckCurrentPair | tcp_flags::kProvisionalReset);
-    value.extra_flags &= ~tcp_flags::kLateSegment;
+    value.extra_flags &= ~RecordValue::kLostAcksFlag;
     value.max_ack = {};
   } else if (!is_opening(value)) {
     return ignore_handshake_packet(value);  // A retransmission.
@@ -195,7 +197,8 @@ ResetClass classify_reset(const RecordValue& value, const PacketEvent& event) {
     // No valid ACK is beyond the segment end, but one of the tuple's previous connection can be.
     return is_at_segment_end ? ResetClass::kUnverified : ResetClass::kStale;
   }
-  if (distance > kMaxUnacknowledgedBytes) {
+  // After a failover, even a number that a later ACK has confirmed may be that of a duplicate.
+  if (distance > kMaxUnacknowledgedBytes || value.has_lost_acks()) {
     return ResetClass::kUnverified;
   }
   if (is_at_segment_end) {

@@ -28,12 +28,12 @@ void mark_if_transient(const FlowKey<Address>& key, RecordValue& value) {
 }  // namespace
 
 bool has_state_change(const RecordValue& before, const RecordValue& after) {
-  static_assert(sctp_flags::kOriginIsOpening == tcp_flags::kProvisionalReset);
+  static_assert(sctp_flags::kOriginIsOpening == tcp_flags::kProvisionalReset &&
+                tcp_flags::kLateSegment == tcp_flags::kProvisionalReset);
   constexpr unsigned kStateFlags = tcp_flags::kProvisionalReset | tcp_flags::kLastWasChallengeAck;
   return ((before.shared_flags ^ after.shared_flags) & ~RecordValue::kExactAgeFlag) != 0 ||
          (((before.local_flags ^ after.local_flags) & kStateFlags) != 0 &&
           after.state != RecordState::kEstablished) ||
-         ((before.extra_flags ^ after.extra_flags) & tcp_flags::kLateSegment) != 0 ||
          before.is_listed() != after.is_listed() ||
          get_replicated_state(before.state) != get_replicated_state(after.state) ||
          (is_sctp_state(after.state) && before.max_ack != after.max_ack);

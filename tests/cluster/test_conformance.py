@@ -21,7 +21,7 @@ from random_flows import (
 )
 from replay_client import DENIED, parse_verdicts, replay_packets
 from synthetic_packets import (
-    RST, Direction, insert_authentication_header, pack_capture, pack_icmp,
+    ACK, FIN, RST, SYN, Direction, insert_authentication_header, pack_capture, pack_icmp,
 )
 from test_devices import ESTABLISHED_RULE, load_rules
 
@@ -189,6 +189,23 @@ def test_bridged_icmpv6_redirects_get_the_kernel_states(permissive_cluster, run_
     assert kernel_output.count("related") == 2 and "skip" not in kernel_output
     assert not find_differences(kernel_output, replay_packets(cluster, packets, "--bridged"))
     assert "accept related" not in replay_packets(cluster, packets, "--zone=1")
+
+
+@requires_kernel
+@pytest.mark.parametrize("first_flags", [FIN | ACK, SYN])
+def test_blind_sender_ends_a_connection_in_the_kernel_too(
+    permissive_cluster, run_kernel, first_flags
+):
+    """It knows no sequence number, so an RST that a forged ACK verifies gives it no new power."""
+    cluster, policy = permissive_cluster
+    client = Direction("100.64.0.1", "203.0.113.1")
+    handshake = [client.build_tcp(SYN, 0), client.get_reverse().build_tcp(SYN | ACK, 0, 1),
+                 client.build_tcp(ACK, 1, 1)]
+    forgeries = [client.build_tcp(flags, 10**9, 10**9) for flags in (first_flags, RST, SYN)]
+    packets = [*handshake, *forgeries, client.build_tcp(ACK, 1, 1, 100)]
+    kernel_output = run_kernel(packets, policy)[0]
+    assert kernel_output.endswith("drop\tinvalid\n")
+    assert not find_differences(kernel_output, replay_packets(cluster, packets))
 
 
 def move_every_record(cluster):

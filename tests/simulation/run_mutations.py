@@ -124,7 +124,7 @@ MUTATIONS = {
         "service/partition/partition.h", "is_unsent(table, slot) ?",
         "is_unsent(table, slot) && false ?"),
     "inherited_acknowledgements": Edit(
-        "service/partition/partition.h", "RecordValue::kVolatileFlags |", ""),
+        "service/partition/partition.h", "slot.value.assume_lost_acks();", ""),
     "inherited_policy_version": Edit(
         "service/replication/stream_receiver.cpp", "== rules_.policy_version", "!= 0"),
     "unkeyed_inherited_record": Edit(
@@ -148,7 +148,13 @@ MUTATIONS = {
     "carried_flags": Edit(
         "conntrack/record.h", "kCarriedFlags = 0x7F", "kCarriedFlags = kRestartedTimerFlag"),
     "stale_acknowledgements": Edit(
-        "conntrack/record.h", "~(kVolatileFlags | kSteadyFlag)", "~kSteadyFlag"),
+        "conntrack/record.h", "    assume_lost_acks();", ""),
+    "duplicate_after_failover": Edit("conntrack/tcp_state.cpp", "|| value.has_lost_acks()", ""),
+    "segment_lifetime": Edit(
+        "service/partition/partition.h", "std::chrono::seconds(120)", "std::chrono::seconds(240)"),
+    "segment_lifetime_after_move": Edit(
+        "service/partition/partition.h", "? ownership_start_time_ : now",
+        "? ownership_start_time_ : TimePoint(-kMaxSegmentLifetime)"),
     "sequence_range_write": Edit(
         "conntrack/tcp_sequence.h", "1U << 29U;", "1U << 31U;"),
     "first_advance_write": Edit(

@@ -94,6 +94,13 @@ class MapTracker {
     }
   }
 
+  /// Does what a card does 120 s after fail_over(), but leaves the time unchanged.
+  void end_segment_lifetime() {
+    for (auto& [key, value] : records) {
+      value.extra_flags &= ~RecordValue::kLostAcksFlag;
+    }
+  }
+
   FlowHasher hasher{HashKey{}};
   std::map<std::string, RecordValue> records;
   Timeouts timeouts;

@@ -209,6 +209,7 @@ class alignas(kCacheLineSize) Partition {
     finish_repair();
     term_ = new_term;
     term_start_time_ = now;
+    ownership_start_time_ = role_ == PartitionRole::kOwner ? ownership_start_time_ : now;
     is_repairing_ = lacks_replica;
     may_lack_writes_ = has_unknown_writes;
     is_backfill_sent_ = false;
@@ -257,6 +258,9 @@ class alignas(kCacheLineSize) Partition {
     if (may_lack_packets(value, now)) {
       value.assume_lost_packets(to_tick_ms(promoted_at_));
     }
+    if (value.has_lost_acks() && now - ownership_start_time_ >= kMaxSegmentLifetime) {
+      value.extra_flags &= ~RecordValue::kLostAcksFlag;
+    }
     return value;
   }
 
@@ -269,6 +273,7 @@ class alignas(kCacheLineSize) Partition {
     has_only_older_records_ =
         role_ == PartitionRole::kOwner && to_tick_ms(term_start_time_) != to_tick_ms(now);
     promoted_at_ = now;
+    ownership_start_time_ = now;
     promotion_cursor_ = {};
   }
   /// Returns true if the steady path may answer each clean record that has kSteadyFlag.
@@ -279,13 +284,16 @@ class alignas(kCacheLineSize) Partition {
         promotion_cursor_, entry_limit, [&](const RecordTable& table, Slot& slot) {
           if ((slot.value.local_flags & RecordValue::kSteadyFlag) != 0 &&
               may_lack_packets(slot.value, now)) {
-            slot.value.local_flags &= ~(RecordValue::kVolatileFlags |
-                                        (is_unsent(table, slot) ? RecordValue::kSteadyFlag : 0));
+            slot.value.local_flags &= ~(is_unsent(table, slot) ? RecordValue::kSteadyFlag : 0);
+            slot.value.assume_lost_acks();
           }
         });
   }
 
  private:
+  /// TCP assumes that no segment is in transit for longer (RFC 9293, section 3.4.2).
+  static constexpr Duration kMaxSegmentLifetime = std::chrono::seconds(120);
+
   // In the order of PartitionStore::prefetch_partition().
   PartitionCopy copy_;
   RingVersion term_ = 0;
@@ -311,6 +319,8 @@ class alignas(kCacheLineSize) Partition {
   /// Rule 10: the retired copies merged so far.
   std::vector<Copy> merged_sources_;
   TimePoint term_start_time_;
+  /// Of an owner: no failover of the partition is later.
+  TimePoint ownership_start_time_;
   ExpiryHistory expiry_history_;
   EntryCursor promotion_cursor_{EntryCursor::kEndPosition};
   /// The last write with which the expiry sweep marked acknowledgement numbers as saved.

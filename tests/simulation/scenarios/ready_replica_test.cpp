@@ -10,13 +10,6 @@ class ReadyReplicaTest : public Scenario {
  protected:
   using Scenario::Scenario;
 
-  const RecordValue& get_record(const ServiceProcess& card) {
-    const auto find_value = [&]<typename Address>(const Request<Address>& request) {
-      return &card.get_card().get_store().find_slot(request.id, kIsIpv6<Address>).value;
-    };
-    return *simulation_.clients.visit_request(flow_, find_value);
-  }
-
   /// All cards have applied the same policies, so their generations are equal.
   bool is_ready(const ServiceProcess& card, std::uint8_t generation) {
     constexpr std::uint8_t kCheckedFlags = RecordValue::kSteadyFlag | RecordValue::kDirtyFlag;

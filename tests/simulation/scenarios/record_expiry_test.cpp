@@ -366,8 +366,8 @@ TEST_F(RecordExpiryTest, new_owner_keeps_the_acknowledgements_of_its_first_milli
   b_.resume_process();
   EXPECT_EQ(wait_for_verdict(data), kAcceptEstablished);
   environment_.run_for(50ms);
-  EXPECT_EQ(decide_packet({PacketKind::kTcpRst, false, kAckNumbers[1]}), kAcceptEstablished);
-  EXPECT_EQ(decide_packet(kSyn), kAcceptNew);
+  EXPECT_EQ(decide_packet(kLookup), kAcceptEstablished);  // Applies any promotion to the record.
+  EXPECT_NE(get_record(b_).local_flags & tcp_flags::kAckCurrentPair, 0);
 }
 
 }  // namespace

@@ -60,6 +60,51 @@ TEST_F(ResetValidationTest, wrong_reset_after_a_crash_ends_nothing) {
   EXPECT_TRUE(stays_open());
 }
 
+TEST_F(ResetValidationTest, late_duplicate_after_a_crash_and_a_move_verifies_no_stale_reset) {
+  advance_locally();
+  crash_owner();
+  const auto send_stale_segments = [&] {
+    decide_packet({PacketKind::kData, true, kAckNumbers[0]});
+    EXPECT_EQ(decide_reset(kAckNumbers[0]), kAcceptEstablished);
+    decide_packet({PacketKind::kTcpRstAtSegmentEnd, false, kAckNumbers[0]});
+    EXPECT_TRUE(stays_open());
+  };
+  environment_.run_for(100ms);  // The duplicate then takes the steady path.
+  send_stale_segments();
+  commit_step(StepKind::kMarkComplete, c_);
+  commit_step(StepKind::kTransfer, c_);
+  commit_step(StepKind::kFinishTransfer, c_);
+  send_stale_segments();
+}
+
+TEST_F(ResetValidationTest, right_reset_closes_again_a_segment_lifetime_after_a_crash) {
+  advance_locally();
+  crash_owner();
+  const auto run_with_acknowledgements = [&](int second_count) {
+    for (int index = 0; index < second_count; ++index) {
+      decide_packet(kAdvance);
+      environment_.run_for(1s);
+    }
+  };
+  run_with_acknowledgements(117);
+  EXPECT_EQ(decide_reset(kAckNumbers[1]), kAcceptEstablished);
+  EXPECT_TRUE(stays_open());
+  run_with_acknowledgements(5);
+  EXPECT_EQ(decide_reset(kAckNumbers[1]), kAcceptEstablished);
+  EXPECT_FALSE(stays_open());
+}
+
+TEST_F(ResetValidationTest, lower_bound_verifies_no_reset_after_a_segment_lifetime) {
+  advance_locally();
+  crash_owner();
+  for (int second = 0; second < 122; ++second) {
+    decide_packet(kData);
+    environment_.run_for(1s);
+  }
+  EXPECT_EQ(decide_reset(kAckNumbers[0]), kAcceptEstablished);
+  EXPECT_TRUE(stays_open());
+}
+
 TEST_F(ResetValidationTest, wrong_reset_after_a_merge_of_the_old_replica_ends_nothing) {
   advance_locally();
   a_.crash_process(false);

@@ -2,6 +2,8 @@
 
 #include "service/partition/partition_store.h"
 
+#include "service/partition/partition_store.h"
+
 namespace flowring::simulation {
 namespace {
 
@@ -71,6 +73,13 @@ void Scenario::open_connection() {
 bool Scenario::can_commit_step(StepKind kind, const Process& card) const {
   return can_apply_step({kind, get_range(), card.node_id}, get_assignment(),
                         cluster_.get_state().get_member_table());
+}
+
+const RecordValue& Scenario::get_record(const ServiceProcess& card) {
+  const auto find_value = [&]<typename Address>(const Request<Address>& request) {
+    return &card.get_card().get_store().find_slot(request.id, kIsIpv6<Address>).value;
+  };
+  return *simulation_.clients.visit_request(flow_, find_value);
 }
 
 void Scenario::crash_and_repair(ServiceProcess& card, const Process& new_replica) {

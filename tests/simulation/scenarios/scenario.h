@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "conntrack/record.h"
 #include "simulation/checks/card_state.h"
 #include "simulation/simulation.h"
 
@@ -47,6 +48,7 @@ class Scenario : public testing::Test {
   /// Waits for longer than a lease.
   bool stays_pending(std::uint32_t operation);
   void open_connection();
+  const RecordValue& get_record(const ServiceProcess& card);
 
   // Entries for the flow's partition. Each reaches all cards that are not lagging.
   bool can_commit_step(StepKind kind, const Process& card) const;

@@ -203,6 +203,7 @@ TEST_F(TcpStateTest, promoted_replica_closes_only_on_a_right_reset) {
   send_from_client(kData, kServerSequence + 1);
   send_from_server(kData, kClientSequence + 5000);
   tracker_.fail_over();
+  tracker_.end_segment_lifetime();
   EXPECT_EQ(send_from_client(kTcpRst, kClientSequence - 1), "drop invalid");
   for (const std::uint32_t offset : {100, 1'000'000'000}) {
     send_from_server(kData, kClientSequence - 1);
@@ -220,6 +221,7 @@ TEST_F(TcpStateTest, reset_that_equals_an_outdated_replicated_number_ends_nothin
   send_from_server(kData, kClientSequence + 100);
   send_from_server(kData, kClientSequence + 200);
   tracker_.fail_over();
+  tracker_.end_segment_lifetime();
   EXPECT_EQ(send_from_client(kTcpRst, kClientSequence + 100), "accept established");
   EXPECT_TRUE(stays_open());
 }
@@ -229,6 +231,7 @@ TEST_F(TcpStateTest, reset_at_the_segment_end_closes_near_an_outdated_number) {
   send_from_server(kData, kClientSequence + 100);
   send_from_server(kData, kClientSequence + 200);
   tracker_.fail_over();
+  tracker_.end_segment_lifetime();
   send_from_client(kTcpRstAtSegmentEnd, kClientSequence + 200);
   EXPECT_FALSE(stays_open());
 }
