@@ -16,6 +16,7 @@ from faults.injection import crash_processes, pause_processes, send_signal
 from faults.traffic import check_admission
 
 PARTITION_COUNT = 65536
+SEGMENT_LIFETIME_NS = 120 * 10**9
 UNDECIDED = (Anomaly.REFUSAL, Anomaly.TIMEOUT)
 
 
@@ -81,19 +82,21 @@ def needs_no_write(audit, violation, start_ns):
 
 
 def is_unverifiable_reset(audit, violation, start_ns, end_ns):
-    """Returns whether only an RST closed the connection, whose receiver has been silent since a
-    failover. right_reset_closes_after_a_failover shows that known issue deterministically."""
+    """Returns whether only RSTs closed a connection that a failover can have met after its
+    handshake, within a segment lifetime of that failover."""
     if violation.anomaly != Anomaly.LOST_CLOSE:
         return False
     packets = audit.history[violation.key]
-    closes = [packet for packet in packets if packet.kind in ("fin", "rst")]
-    return min(packets).send_ns < end_ns and all(
-        close.kind == "rst" and close.receive_ns > start_ns and not any(
-            packet.is_reversed != close.is_reversed and packet.send_ns > end_ns
-            and packet.receive_ns < close.send_ns for packet in packets) for close in closes)
+    return any(packet.kind == "data" and packet.send_ns < end_ns for packet in packets) and all(
+        packet.kind == "rst" and start_ns < packet.receive_ns
+        and packet.send_ns < end_ns + SEGMENT_LIFETIME_NS
+        for packet in packets if packet.kind in ("fin", "rst"))
 
 
-def check_no_loss(audit, start_ns, end_ns, must_be_decided=is_past_handshake):
+def check_no_loss(audit, start_ns, end_ns, must_be_decided=is_past_handshake,
+                  merges_old_owner=True):
+    """The generator advances no acknowledgement number, so each one is saved. Only the merge of an
+    old owner's copy can revoke that."""
     def is_during_outage(packet):
         return packet.receive_ns > start_ns and packet.send_ns < end_ns
 
@@ -105,9 +108,7 @@ def check_no_loss(audit, start_ns, end_ns, must_be_decided=is_past_handshake):
 
     assert audit.status["lost_partition_count"] == 0
     assert audit.summarize_violations(lambda violation: is_tolerated(violation) or (
-        is_unverifiable_reset(audit, violation, start_ns, end_ns))) == []
-    if violations := audit.summarize_violations(is_tolerated):
-        pytest.xfail(f"a right RST closes nothing after a second failure: {violations}")
+        merges_old_owner and is_unverifiable_reset(audit, violation, start_ns, end_ns))) == []
 
 
 @pytest.mark.parametrize("transport", TRANSPORTS)
@@ -140,7 +141,8 @@ def test_last_reachable_card_serves_saved_connections_and_refuses_new_ones(
                    and alone_start_ns < packet.send_ns and packet.receive_ns < alone_end_ns}
         assert {("data", "accept"), ("syn", "refused"), ("fin", "refused")} <= results
         assert not {("syn", "accept"), ("fin", "accept")} & results
-        check_no_loss(audit, start_ns, end_ns, partial(needs_no_write, start_ns=start_ns))
+        check_no_loss(audit, start_ns, end_ns, partial(needs_no_write, start_ns=start_ns),
+                      merges_old_owner=False)
 
     def count_refusals():
         verdict_counts = index_members(deployment.get_status())[survivor.id]["verdict_counts"]

@@ -13,9 +13,10 @@ std::uint64_t ConnectionModel::encode_state() const {
         unsigned{server_ack_index_} << 4U | client_ack_index_}) {
     state = state << 8U | byte;
   }
-  for (const bool flag : {is_opened_by_server_, has_reply_, has_client_fin_, has_server_fin_,
-                          follows_ignored_syn_, follows_reset_, has_challenge_ack_, is_restarted_,
-                          is_server_ack_current_, has_initial_acks_, has_fin_before_reset_}) {
+  for (const bool flag :
+       {is_opened_by_server_, has_reply_, has_client_fin_, has_server_fin_, follows_ignored_syn_,
+        follows_reset_, has_challenge_ack_, is_restarted_, is_server_ack_current_,
+        has_initial_acks_, has_fin_before_reset_, has_lost_acks_}) {
     state = state << 1U | static_cast<unsigned>(flag);
   }
   for (const unsigned nonce : {write_nonce_, previous_write_nonce_, deletion_nonce_}) {
@@ -34,6 +35,7 @@ std::vector<ConnectionModel> ConnectionModel::list_failover_states(bool is_rollb
   for (std::uint8_t ack_index = min_ack_index; ack_index <= server_ack_index_; ++ack_index) {
     ConnectionModel& state = states.emplace_back(*this);
     state.is_server_ack_current_ = state.has_initial_acks_ = false;
+    state.has_lost_acks_ = is_past_handshake();
     state.server_ack_index_ = ack_index;
   }
   return states;
@@ -144,7 +146,7 @@ void ConnectionModel::advance_tcp_phase(const Packet& packet) {
 
 ConnectionModel::Certainty ConnectionModel::get_reset_certainty(const Packet& packet) const {
   const std::uint32_t distance = packet.sequence - kAckNumbers[server_ack_index_];
-  if (distance > 65535) {
+  if (distance > 65535 || has_lost_acks_) {
     return Certainty::kNone;
   }
   if (packet.kind == PacketKind::kTcpRstAtSegmentEnd || (is_server_ack_current_ && distance == 0)) {
@@ -172,7 +174,7 @@ void ConnectionModel::apply_syn_ack(const Packet& packet) {
   }
   is_restarted_ = is_open();
   phase_ = is_restarted_ ? Phase::kEstablished : Phase::kSynReceived;
-  has_client_fin_ = has_server_fin_ = has_fin_before_reset_ = false;
+  has_client_fin_ = has_server_fin_ = has_fin_before_reset_ = has_lost_acks_ = false;
   reset_certainty_ = Certainty::kCertain;
   server_ack_index_ = client_ack_index_ = 0;
   apply_acknowledgement(packet);

@@ -18,6 +18,12 @@ class ConnectionModel {
   Outcome apply_packet(FlowType type, const Packet& packet, bool is_resent);
   /// Returns the states that a failover can leave.
   std::vector<ConnectionModel> list_failover_states(bool is_rollback) const;
+  /// Returns the state once every segment from before the last failover has left the network.
+  ConnectionModel end_segment_lifetime() const {
+    ConnectionModel model = *this;
+    model.has_lost_acks_ = false;
+    return model;
+  }
   bool has_record() const { return phase_ != Phase::kAbsent; }
   bool is_past_handshake() const { return phase_ >= Phase::kEstablished; }
   Duration get_idle_timeout(const Timeouts& timeouts) const;
@@ -82,6 +88,8 @@ class ConnectionModel {
   bool is_server_ack_current_ = false;
   /// No acknowledgement number has advanced since the handshake, so a failover loses none.
   bool has_initial_acks_ = false;
+  /// A failover has lost an acknowledgement number, so that no RST is verified.
+  bool has_lost_acks_ = false;
   /// Indexes into kAckNumbers.
   std::uint8_t server_ack_index_ = 0;
   std::uint8_t client_ack_index_ = 0;

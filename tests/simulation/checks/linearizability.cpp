@@ -262,6 +262,11 @@ class Checker {
         add_candidate({model, candidate.applied_mask, candidate.activity_time});
       }
     }
+    if (flow_.type == FlowType::kTcp &&
+        !context_.partition.repairs.has_overlap(now_ - 120s, now_)) {
+      add_candidate({candidate.model.end_segment_lifetime(), candidate.applied_mask,
+                     candidate.activity_time});
+    }
     std::uint64_t blocked_ingress_mask = 0;
     for (const Step* step : active_steps_) {
       const bool is_pending = (step->bit & ~candidate.applied_mask) != 0;
