@@ -1,5 +1,7 @@
 # Card ids repeated after a controller restart
 
+Superseded in part by [cluster-formation.md](cluster-formation.md).
+
 **Found by** independent tests of the operator's tools and of the control plane.
 
 **How it showed.** After a removal and a controller restart, `card add` got the removed cards' ids. Their old host started them again, and when the new service cards paused, the old interface cards took their ids: 2,126 partitions were lost. A controller restart before the start gave two hosts the same ids, so the cluster never started.

@@ -1,5 +1,7 @@
 # A firewall's rejection counted as a card's exit (partly open)
 
+Superseded in part by [cluster-formation.md](cluster-formation.md).
+
 **Found by** a review of the fix for [a repeated `up`](bug-repeated-up-empties-table.md), then reproduced with nftables.
 
 **How it showed.** The first host rebooted while a firewall rejected its traffic. `up` started an empty table, and the running cards were later told to exit.

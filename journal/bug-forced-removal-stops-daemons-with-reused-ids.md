@@ -1,5 +1,7 @@
 # The forced removal of a lost host stopped the local daemons
 
+Superseded in part by [cluster-formation.md](cluster-formation.md).
+
 **Found by** an independent test of the operator's tools.
 
 **How it showed.** While `up` waited for a lost host, `card remove --force --host` was refused, or stopped the new processes of the host on which it ran.

@@ -1,5 +1,7 @@
 # A cut-off first host started a second cluster, or chose ids that were in use
 
+Superseded in part by [cluster-formation.md](cluster-formation.md).
+
 **Found by** independent tests of the fix for [a repeated `up`](bug-repeated-up-empties-table.md).
 
 **How it showed.** With an empty disk and no link, `up` started an empty cluster. After the link returned, its controller dropped the old cards' messages as foreign, so

@@ -1,5 +1,7 @@
 # A first host without its store and its link starts a second cluster (partly open)
 
+Superseded in part by [cluster-formation.md](cluster-formation.md).
+
 **Found by** an independent test of the operator's tools.
 
 **How it showed.** The first host rebooted without `metadata.db`, and its link was 6 s late. The rest of its directory was intact. `up` exited with 0 under `healthy`, and 3,000 of 3,000 saved connections got `drop unknown` on that host, in 4 of 4 runs.

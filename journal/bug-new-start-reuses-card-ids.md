@@ -1,5 +1,7 @@
 # A new start gave away the ids of waiting or crashed cards
 
+Superseded in part by [cluster-formation.md](cluster-formation.md).
+
 **Found by** an independent test of the operator's tools.
 
 **How it showed.** After a repeated `up`, two hosts had the same ids and the cluster never started. After a power loss of all hosts, `restart --crashed` started no card and exited with 0, or collided with another host's `join`.

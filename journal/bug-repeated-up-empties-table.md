@@ -1,5 +1,7 @@
 # A repeated `up` emptied the table of a running cluster
 
+Superseded in part by [cluster-formation.md](cluster-formation.md).
+
 **Found by.** Independent tests of the control plane and of the operator's tools.
 
 **Symptom.** `flowring.service` runs `up` at every boot. With SQLite, one reboot of the first host lost every connection, under `healthy` and 0 lost partitions. With etcd, the restarted controllers could never lead, and a later failure left no leader or emptied the table.

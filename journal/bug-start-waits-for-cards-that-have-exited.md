@@ -1,5 +1,7 @@
 # A stopped cluster waited for cards that had exited
 
+Superseded in part by [cluster-formation.md](cluster-formation.md).
+
 **Found by** an independent test of the operator's tools.
 
 **How it showed.** After a full stop, `up` timed out although every host had returned: with more relays than before; with ICMP blocked, after a `card add`; and at a new address, if other processes had the old pids.

@@ -1,5 +1,7 @@
 # A change of the store started a second cluster
 
+Superseded in part by [cluster-formation.md](cluster-formation.md).
+
 **Found by** an independent test of the operator's tools.
 
 **How it showed.** After `down` on the first host, `up --metadata-store etcd` served an empty table under the example policy. The other hosts had no controller for good.

@@ -1,5 +1,7 @@
 # `up` without `--controller-peers` starts a second cluster (open)
 
+Superseded in part by [cluster-formation.md](cluster-formation.md).
+
 **Found by** an independent test of the launcher's fixes. 09ed483 has it too.
 
 **Symptom.** The first host of three with `--controller-peers` gets an empty disk, and its `up` omits that option. It starts a SQLite cluster without any cut. A card that restarts on another host joins that one. The old table survives.

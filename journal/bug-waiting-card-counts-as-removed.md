@@ -1,5 +1,7 @@
 # A waiting card with a removed card's id was not restarted
 
+Superseded in part by [cluster-formation.md](cluster-formation.md).
+
 **Found by** an independent test of the operator's tools.
 
 **How it showed.** While `up` waited for other hosts, a new card crashed. It never restarted, so the cluster never had enough cards to start.

@@ -1,5 +1,7 @@
 # Waiting hosts entered a start with the configuration of an unfinished `up`
 
+Superseded in part by [cluster-formation.md](cluster-formation.md).
+
 **Found by** an independent test of the operator's tools.
 
 **How it showed.** After `up` was repeated with a higher `--capacity`, a waiting host kept the lower record limit, and the table was full early under `healthy`.

@@ -1,5 +1,7 @@
 # Telling a lost store from a first start
 
+Superseded in part by [cluster-formation.md](cluster-formation.md).
+
 ## Problem
 
 An empty store means either that the cluster is new or that the disk was lost. The controller told them

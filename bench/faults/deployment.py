@@ -72,7 +72,7 @@ class Host:
         return dict(json.loads(self.run_command(*arguments, "--json")))
 
     def list_processes(self) -> list["Process"]:
-        paths = sorted((self.directory / "processes").glob("*.pid"))
+        paths = sorted((self.directory / "processes").glob("*-[0-9]*.pid"))
         names = (path.stem.rpartition("-") for path in paths)
         return [Process(self, role, int(number)) for role, _, number in names]
 

@@ -35,12 +35,7 @@ class AdminBackend {
   /// Runs `reader` on the polling thread, so it must be brief.
   virtual void read_controller(const std::function<void(const Controller&)>& reader) = 0;
 
-  /// Reserves `count` consecutive card ids and returns the first. Returns nothing once the cluster
-  /// has started, since the log then reserves them.
-  virtual std::optional<CardId> allocate_card_ids(std::uint32_t count) = 0;
-
-  /// Records that the member with this id and pid has exited, as proof for a start of the cluster.
-  virtual void confirm_exit(CardId card_id, std::uint32_t pid) = 0;
+  virtual void record_exit_statement(ExitStatement statement) = 0;
   virtual const BootstrapFiles& get_bootstrap_files() const = 0;
 
   BridgeRegistry& get_bridges() { return bridges_; }

@@ -195,6 +195,8 @@ json AdminClient::list_host_members(const std::string& host) {
 bool AdminClient::find_leader() {
   const std::size_t first_index = preferred_index_;
   std::size_t failure_count = 0;
+  std::size_t lowest_index = controllers_.size();
+  wait_reason_.clear();
   for (std::size_t offset = 0; offset < controllers_.size(); ++offset) {
     const std::size_t index = (first_index + offset) % controllers_.size();
     try {
@@ -203,6 +205,10 @@ bool AdminClient::find_leader() {
       // Without a leader, the first that answers, so that repeated attempts reach each in turn.
       if (is_leader || offset == failure_count) preferred_index_ = index;
       store_problem_ = reply.value("store_problem", "");
+      // The first controller decides a start.
+      if (index < std::exchange(lowest_index, std::min(lowest_index, index))) {
+        wait_reason_ = reply.value("wait_reason", "");
+      }
       if (is_leader) return true;
     } catch (const HttpError&) {
       if (++failure_count == controllers_.size()) throw;
@@ -231,6 +237,10 @@ json AdminClient::call_leader(const std::string& path, const std::optional<std::
       has_leader = find_leader();
       // Without a leader, only a command is worth sending: a forced removal can restore a quorum.
       if (!has_leader && (!body || is_last_attempt)) {
+        if (!wait_reason_.empty()) {
+          throw HttpError(kHttpUnavailable,
+                          "no controller leads, and the start is waiting: " + wait_reason_);
+        }
         throw HttpError(kHttpUnavailable,
                         "no controller leads: " +
                             (store_problem_.empty()

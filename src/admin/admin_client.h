@@ -72,6 +72,7 @@ class AdminClient {
   std::size_t preferred_index_ = 0;
   /// From the last controller that find_leader() reached.
   std::string store_problem_;
+  std::string wait_reason_;
   std::string token_;
   std::shared_ptr<X509> authority_;
 };

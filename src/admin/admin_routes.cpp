@@ -64,11 +64,17 @@ json get_leadership(AdminBackend& backend, const HttpRequest& /*request*/) {
   json reply;
   backend.read_controller([&](const Controller& controller) {
     constexpr std::array kPhaseNames = {"listening", "waiting", "started"};
-    const auto phase = static_cast<std::size_t>(controller.get_start_phase(Clock::now()));
+    const StartStatus start = controller.get_start_status(Clock::now());
+    const ClusterState& state = controller.get_state();
     reply = {{"leader", controller.is_leader()},
-             {"start_phase", kPhaseNames.at(phase)},
-             {"superseded", controller.is_superseded(Clock::now())},
-             {"start_generation", controller.get_state().get_start_generation()},
+             {"start_phase", kPhaseNames.at(static_cast<std::size_t>(start.phase))},
+             {"stop_proven", start.is_stop_proven},
+             {"wait_reason", start.wait_reason},
+             {"cluster_id",
+              state.get_version() == 0 ? "" : fmt::format("{:016x}", state.get_cluster_id())},
+             {"start_generation", state.get_start_generation()},
+             {"expected_generation", start.generation},
+             {"first_controller_id", state.get_first_controller_id()},
              {"store_problem", controller.describe_store_problem(Clock::now())}};
   });
   return reply;
@@ -107,15 +113,19 @@ json get_members(AdminBackend& backend, const HttpRequest& request) {
 }
 
 json get_membership(AdminBackend& backend, const HttpRequest& /*request*/) {
-  const auto [members, removed_ids,
-              removed_cards] = read_state(backend, [](const ClusterState& state) {
-    return std::tuple(state.get_members(), state.get_removed_card_ids(), state.get_removed_cards());
-  });
+  const auto [members, removed_ids, removed_cards, version] =
+      read_state(backend, [](const ClusterState& state) {
+        return std::tuple(state.get_members(), state.get_removed_card_ids(),
+                          state.get_removed_cards(), state.get_version());
+      });
   json cards = json::array();
   for (const RemovedCard& card : removed_cards) {
     cards.push_back({{"id", card.card_id}, {"host", card.host}});
   }
-  return {{"members", members}, {"removed_ids", removed_ids}, {"removed_cards", cards}};
+  return {{"members", members},
+          {"removed_ids", removed_ids},
+          {"removed_cards", cards},
+          {"ring_version", version}};
 }
 
 json read_settings(AdminBackend& backend) {
@@ -184,18 +194,18 @@ json wait_until_balanced(AdminBackend& backend, const HttpRequest& request) {
 json allocate_card_ids(AdminBackend& backend, const HttpRequest& request) {
   const std::uint32_t count =
       parse_integer("count", parse_body(request).at("count"), kMaxAllocationCount);
-  std::optional<CardId> first_id = backend.allocate_card_ids(count);
-  if (!first_id)
-    first_id = run_admin_command(backend, request, AllocateCardIdsCommand{count}).first_card_id;
-  return {{"first_id", *first_id}};
+  return {{"first_id",
+           run_admin_command(backend, request, AllocateCardIdsCommand{count}).first_card_id}};
 }
 
 json confirm_exits(AdminBackend& backend, const HttpRequest& request) {
   const json body = parse_body(request);
+  ExitStatement statement{.sender_ip_address = body.value("ip_address", ""), .cards = {}};
   for (const json& member : body.at("members")) {
-    backend.confirm_exit(parse_integer("id", member.at("id")),
-                         parse_integer("pid", member.at("pid")));
+    statement.cards.emplace(parse_integer("id", member.at("id")),
+                            parse_integer("pid", member.at("pid")));
   }
+  backend.record_exit_statement(std::move(statement));
   return json::object();
 }
 

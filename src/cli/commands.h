@@ -9,6 +9,7 @@ namespace flowring {
 // Each function adds one subcommand, whose callback runs it. A callback reports failure by
 // throwing a std::exception: main() prints the message and exits with status 1.
 
+void register_init_command(CLI::App& app, GlobalOptions& options);
 void register_up_command(CLI::App& app, GlobalOptions& options);
 void register_join_command(CLI::App& app, GlobalOptions& options);
 void register_down_command(CLI::App& app, GlobalOptions& options);

@@ -1,5 +1,5 @@
 #include "cli/commands.h"
-#include "cli/launcher/launch.h"
+#include "cli/launcher/host_starter.h"
 #include "cli/supervisor/supervisor.h"
 #include "daemon/daemons.h"
 
@@ -31,6 +31,9 @@ void register_daemon_commands(CLI::App& app, GlobalOptions& options) {
     app.add_subcommand(name)->group("")->callback(
         [name, &options] { run_supervisor(ClusterDirectory(options.directory), name); });
   }
+  app.add_subcommand(kStarterProcessName)->group("")->callback([&options] {
+    run_starter(ClusterDirectory(options.directory));
+  });
 }
 
 }  // namespace flowring

@@ -1,4 +1,5 @@
-// The commands that start and stop all processes of a host: up, join, down and restart.
+// The commands that create a cluster, and that start and stop all processes of a host: init, up,
+// join, down and restart.
 
 #include <fmt/core.h>
 
@@ -6,6 +7,7 @@
 #include "cli/commands.h"
 #include "cli/count.h"
 #include "cli/launcher/card_operations.h"
+#include "cli/launcher/cluster_init.h"
 #include "cli/launcher/cluster_start.h"
 #include "cli/launcher/host_drain.h"
 #include "cli/launcher/host_join.h"
@@ -26,6 +28,13 @@ void start_with_etcd_retry(const ClusterDirectory& directory, const std::functio
   }
 }
 
+struct InitArguments {
+  InitOptions init;
+  std::string policy_path;
+  std::string settings_path;
+  std::string config_path;
+};
+
 struct UpArguments {
   ClusterOptions cluster;
   std::string policy_path;
@@ -33,6 +42,30 @@ struct UpArguments {
   std::string virtual_node_count;
   std::vector<std::string> setting_assignments;
 };
+
+void add_identity_options(CLI::App& command, HostOptions& options) {
+  command.add_option("--address", options.address, "The IP address or DNS name to listen on");
+  command.add_option("--host", options.host,
+                     "The name of this failure domain (default: the host name)");
+  command
+      .add_option("--port", options.port,
+                  "The first port to use (default: 7400, or random on loopback)")
+      ->check(CLI::Range(0, 65000));
+  command.add_option("--key-file", options.key_file, "A file with the cluster key");
+}
+
+void add_store_options(CLI::App& command, StoreOptions& options) {
+  command
+      .add_option("--metadata-store", options.metadata_store,
+                  "etcd runs three members and three controllers")
+      ->check(CLI::IsMember({"sqlite", "etcd"}));
+  command
+      .add_option("--controller-peers", options.controller_peers,
+                  "The two other hosts that run a controller and an etcd member when they join")
+      ->delimiter(',')
+      ->expected(2)
+      ->type_name("ADDRESS[:PORT]");
+}
 
 void add_host_options(CLI::App& command, HostOptions& options) {
   const CLI::Range card_count_range(0U, kMaxCardCount);
@@ -43,13 +76,7 @@ void add_host_options(CLI::App& command, HostOptions& options) {
       ->check(card_count_range);
   command.add_option("--transport", options.transport, "auto uses shared memory within a host")
       ->check(CLI::IsMember({"auto", "udp"}));
-  command.add_option("--address", options.address, "The IP address or DNS name to listen on");
-  command.add_option("--host", options.host,
-                     "The name of this failure domain (default: the host name)");
-  command
-      .add_option("--port", options.port,
-                  "The first port to use (default: 7400, or random on loopback)")
-      ->check(CLI::Range(0, 65000));
+  add_identity_options(command, options);
   command.add_option("--mtu", options.mtu, "The size of the largest IP packet to send")
       ->check(CLI::Range(kMinMtu, kMaxMtu));
   command
@@ -57,7 +84,6 @@ void add_host_options(CLI::App& command, HostOptions& options) {
                   "The relays' most datagrams a second that are not full")
       ->transform(expand_count)
       ->capture_default_str();
-  command.add_option("--key-file", options.key_file, "A file with the cluster key");
   command.add_option("--service-cpus", options.cpus.service_cpus,
                      "CPUs of the service cards, such as 0-15, or none");
   command.add_option("--interface-cpus", options.cpus.interface_cpus,
@@ -69,6 +95,21 @@ void add_host_options(CLI::App& command, HostOptions& options) {
   command.add_flag("--no-wait", options.skips_wait, "Return before the cluster serves");
   command.add_flag("--no-restart", options.skips_supervision,
                    "Leave crashed and hung processes to the operator");
+}
+
+void run_init_command(InitArguments& arguments, const GlobalOptions& options) {
+  if (!arguments.config_path.empty()) {
+    initialize_controller(arguments.config_path);
+    return;
+  }
+  InitialValues& values = arguments.init.values;
+  if (!arguments.policy_path.empty())
+    values.policy_text = read_policy_file(arguments.policy_path).text;
+  if (!arguments.settings_path.empty()) {
+    values.settings = read_settings_file(arguments.settings_path);
+    apply_setting_values({}, values.settings);
+  }
+  initialize_cluster(ClusterDirectory(options.directory), arguments.init);
 }
 
 void run_up_command(UpArguments& arguments, const GlobalOptions& options) {
@@ -101,6 +142,29 @@ void run_down_command(const GlobalOptions& options, bool skips_wait) {
 
 }  // namespace
 
+void register_init_command(CLI::App& app, GlobalOptions& options) {
+  const auto arguments = std::make_shared<InitArguments>();
+  CLI::App& command = *app.add_subcommand("init", "Create a cluster, which `up` then starts");
+  add_identity_options(command, arguments->init.host);
+  add_store_options(command, arguments->init.store);
+  command.add_option("--policy", arguments->policy_path, "An nftables file for the next start");
+  command
+      .add_option("--settings", arguments->settings_path,
+                  "The output of `settings show`, for the next start")
+      ->type_name("FILE");
+  command.add_flag("--force", arguments->init.is_forced,
+                   "The directory's earlier cluster has stopped on every host");
+  const std::vector<CLI::Option*> directory_options =
+      command.get_options([&](CLI::Option* option) { return option != command.get_help_ptr(); });
+  CLI::Option* config_option =
+      command
+          .add_option("--config", arguments->config_path,
+                      "Instead, let the controller with this TOML file create the cluster")
+          ->type_name("FILE");
+  for (CLI::Option* option : directory_options) config_option->excludes(option);
+  command.callback([arguments, &options] { run_init_command(*arguments, options); });
+}
+
 void register_up_command(CLI::App& app, GlobalOptions& options) {
   const auto arguments = std::make_shared<UpArguments>();
   ClusterOptions& cluster = arguments->cluster;
@@ -112,10 +176,7 @@ void register_up_command(CLI::App& app, GlobalOptions& options) {
       ->check(CLI::Range(std::uint64_t{1}, std::uint64_t{1'000'000'000'000}).description(""));
   command.add_option("--policy", arguments->policy_path,
                      "An nftables file (default: the stored or the example policy)");
-  command
-      .add_option("--metadata-store", cluster.metadata_store,
-                  "etcd runs three members and three controllers")
-      ->check(CLI::IsMember({"sqlite", "etcd"}));
+  add_store_options(command, cluster.store);
   command
       .add_option("--virtual-nodes", arguments->virtual_node_count,
                   "Virtual nodes of a service card")
@@ -131,12 +192,6 @@ void register_up_command(CLI::App& app, GlobalOptions& options) {
       .add_option("--total-service-cards", cluster.total_service_card_count,
                   "Start when this many service cards of all hosts have joined")
       ->check(CLI::Range(kMinServiceCardCount, kMaxCardCount));
-  command
-      .add_option("--controller-peers", cluster.controller_peers,
-                  "The two other hosts that run a controller and an etcd member when they join")
-      ->delimiter(',')
-      ->expected(2)
-      ->type_name("ADDRESS[:PORT]");
   command
       .add_option("--relay-port", cluster.relay_port,
                   "The port of each host's first relay, or 0 for direct links (default: 7403, or 0 "

@@ -12,7 +12,11 @@ void register_key_command(CLI::App& app, GlobalOptions& options) {
   const auto path = std::make_shared<std::string>();
   CLI::App* generate = key->add_subcommand("generate", "Write a new cluster key");
   generate->add_option("file", *path, "The file to create")->required();
-  generate->callback([path] { save_cluster_key(generate_cluster_key(), *path); });
+  generate->callback([path] {
+    const ClusterKey cluster_key = generate_cluster_key();
+    save_cluster_key(cluster_key, *path);
+    get_unused_key_marker(*path, cluster_key).create_file();
+  });
 
   CLI::App* token = key->add_subcommand("token", "Print the bearer token of the HTTP API");
   const CLI::Option* monitoring_flag =

@@ -70,10 +70,11 @@ StateChange ClusterState::apply_entry(std::string_view entry_bytes,
   version_ = entry.version();
   cluster_id_ = entry.cluster_id();
   history_hash_ = entry.history_hash();
-  leader_ = entry.author();
+  leader_ = entry.keeps_leader() ? leader_ : entry.author();
   annotation_ = decode_annotation(entry.annotation());
   if (is_start) {
     start_cluster(entry.start().generation(), entry.start().partition_count());
+    first_controller_id_ = entry.start().first_controller_id();
     earlier_starts_ = decode_earlier_starts(entry.start().earlier_starts());
   }
   StateChange change;
@@ -98,10 +99,8 @@ StateChange ClusterState::apply_entry(std::string_view entry_bytes,
     change.partitions.push_back(step.range);
   }
   for (const NodeId node : entry.removed_members()) {
-    const Member* member = find_member(node);
-    if (member != nullptr && member->is_leaving && find_card(member->card_id) == member) {
-      removed_card_ids_.insert(member->card_id);
-      removed_cards_.insert({member->card_id, member->address.host});
+    if (const Member* member = find_member(node)) {
+      record_removal(*member);
     }
   }
   members_.remove_members(
@@ -151,12 +150,21 @@ void ClusterState::store_member(Member member) {
   members_.update_member(std::move(member));
 }
 
+void ClusterState::record_removal(const Member& member) {
+  if (member.is_leaving && find_card(member.card_id) == &member) {
+    removed_card_ids_.insert(member.card_id);
+    removed_cards_.insert({member.card_id, member.address.host});
+  }
+}
+
 void ClusterState::start_cluster(std::uint64_t generation, std::uint32_t partition_count) {
+  for (const Member& member : get_members()) {
+    record_removal(member);
+  }
   start_generation_ = generation;
   assignments_ = AssignmentTable(partition_count);
   lost_partition_count_ = 0;
   members_ = {};
-  highest_card_id_ = 0;
   tokens_.clear();
   ring_input_hash_ = 0;
   device_paths_ = {kUnnamedDevicePath};

@@ -44,8 +44,6 @@ struct EntryAnnotation {
 struct EarlierStart {
   std::uint64_t generation = 0;
   RingVersion last_version = 0;
-  /// The cards of other hosts that held a copy, and may only have seemed to have exited.
-  std::vector<NodeId> presumed_exits;
 };
 
 /// A card that an operator removed. Its host may still have its files.
@@ -90,6 +88,11 @@ class ClusterState {
   std::uint64_t get_history_hash() const { return history_hash_; }
   /// See ControllerConfig::start_generation.
   std::uint64_t get_start_generation() const { return start_generation_; }
+  /// False until the first start: the entries before it only reserve card ids.
+  bool has_table() const { return start_generation_ != 0; }
+  /// Of the controller that `up` ran for the last start. The others have the next ids. 0 if
+  /// unknown.
+  CardId get_first_controller_id() const { return first_controller_id_; }
   /// The latest ones, oldest first.
   const std::vector<EarlierStart>& get_earlier_starts() const { return earlier_starts_; }
 
@@ -122,8 +125,8 @@ class ClusterState {
   /// The controller that committed the last entry.
   NodeId get_leader() const { return leader_; }
 
-  /// The highest id that was reserved, or that a member other than an embedded card has had, since
-  /// the cluster started.
+  /// The highest id that was reserved, or that a member other than an embedded card has had. A
+  /// start keeps it, so an id names one card for the life of the log.
   CardId get_highest_card_id() const { return highest_card_id_; }
   const CommandHistory& get_command_history() const { return command_history_; }
 
@@ -155,6 +158,8 @@ class ClusterState {
  private:
   void check_continuity(const proto::LogEntry& entry) const;
   void store_member(Member member);
+  /// Call before `member` leaves the table. Has no effect unless an operator is removing its card.
+  void record_removal(const Member& member);
   void start_cluster(std::uint64_t generation, std::uint32_t partition_count);
   void apply_policy_change(proto::LogEntry& entry, StoredSets staged_sets);
 
@@ -163,6 +168,7 @@ class ClusterState {
   std::uint64_t cluster_id_ = 0;
   std::uint64_t history_hash_ = 0;
   std::uint64_t start_generation_ = 0;
+  CardId first_controller_id_ = 0;
   std::vector<EarlierStart> earlier_starts_;
   std::uint64_t lost_partition_count_ = 0;
   NodeId leader_ = kNoNode;

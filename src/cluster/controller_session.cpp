@@ -188,7 +188,6 @@ void ControllerSession::send_heartbeat(TimePoint now) {
   if (is_seeking_leader_ && config_.role == MemberRole::kServiceCard) {
     heartbeat.set_service_card_host(config_.address.host);
   }
-  heartbeat.set_highest_reserved_card_id(highest_reserved_card_id_);
   if (state_.find_member(config_.node_id) == nullptr) {
     *heartbeat.mutable_join_request() = encode_member(make_member(config_));
     heartbeat.set_observed_version(observed_version_);
@@ -199,6 +198,8 @@ void ControllerSession::send_heartbeat(TimePoint now) {
       setting.set_value(value);
     }
     heartbeat.set_has_policy_sets(has_policy_sets_);
+    heartbeat.set_expected_cluster_id(config_.expected_cluster_id);
+    heartbeat.set_expected_generation(config_.expected_generation);
   } else {
     // A status request does not wait for an application, so it uses these statistics.
     *heartbeat.mutable_statistics() =

@@ -36,11 +36,6 @@ class ControllerSession {
   void request_heartbeat() { heartbeat_time_ = TimePoint::min(); }
   /// See Heartbeat::has_policy_sets.
   void set_has_policy_sets(bool has_policy_sets);
-  /// See Heartbeat::highest_reserved_card_id.
-  void set_highest_reserved_card_id(CardId card_id) {
-    highest_reserved_card_id_ = card_id;
-    request_heartbeat();
-  }
   /// Skips a controller whose link is full.
   void send_to_controllers(proto::ControlMessage& message);
 
@@ -69,7 +64,6 @@ class ControllerSession {
   TimePoint heartbeat_time_ = TimePoint::min();
   RingVersion observed_version_ = 0;
   bool has_policy_sets_ = false;
-  CardId highest_reserved_card_id_ = 0;
 
   std::uint64_t withheld_report_count_ = 0;
   bool has_failure_to_report_ = false;

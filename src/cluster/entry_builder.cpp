@@ -16,18 +16,18 @@ bool EntryBuilder::is_empty() const {
 }
 
 void EntryBuilder::start_cluster(std::uint64_t generation, std::uint32_t partition_count,
-                                 std::vector<NodeId> presumed_exits) {
+                                 CardId first_controller_id) {
   constexpr std::size_t kMaxEarlierStartCount = 32;
   FLOWRING_CHECK(is_empty());
-  if (state_.get_version() != 0) {
+  if (state_.has_table()) {
     earlier_starts_ = state_.get_earlier_starts();
-    earlier_starts_.push_back(
-        {state_.get_start_generation(), state_.get_version(), std::move(presumed_exits)});
+    earlier_starts_.push_back({state_.get_start_generation(), state_.get_version()});
     if (earlier_starts_.size() > kMaxEarlierStartCount) {
       earlier_starts_.erase(earlier_starts_.begin());
     }
   }
   start_generation_ = generation;
+  first_controller_id_ = first_controller_id;
   partition_count_ = partition_count;
   members_.emplace();
 }
@@ -127,10 +127,12 @@ std::string EntryBuilder::serialize_entry(const EntryAnnotation& annotation) con
   entry.set_version(get_version());
   entry.set_previous_history_hash(state_.get_history_hash());
   entry.set_author(author_);
+  entry.set_keeps_leader(keeps_leader_);
   *entry.mutable_annotation() = encode_annotation(annotation);
   std::span<const Token> old_tokens = state_.get_tokens();
   if (start_generation_) {
     entry.mutable_start()->set_generation(*start_generation_);
+    entry.mutable_start()->set_first_controller_id(first_controller_id_);
     entry.mutable_start()->set_partition_count(partition_count_);
     *entry.mutable_start()->mutable_earlier_starts() = encode_earlier_starts(earlier_starts_);
     old_tokens = {};

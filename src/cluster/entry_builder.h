@@ -25,10 +25,11 @@ class EntryBuilder {
   bool has_step(PartitionId partition) const { return !has_step_.empty() && has_step_[partition]; }
   bool is_empty() const;
 
-  /// Discards all members, tokens and assignments. Must be the first change. `presumed_exits`
-  /// becomes part of the EarlierStart of the current generation.
+  /// Discards all members, tokens and assignments. Must be the first change.
   void start_cluster(std::uint64_t generation, std::uint32_t partition_count,
-                     std::vector<NodeId> presumed_exits = {});
+                     CardId first_controller_id = 0);
+  /// The author does not become the leader. For an entry between two tables.
+  void keep_leader() { keeps_leader_ = true; }
   /// Adds or replaces a member. A new incarnation confirms that its predecessor is dead.
   void update_member(Member member);
   /// Requires that no assignment names `node_id`.
@@ -60,6 +61,8 @@ class EntryBuilder {
   const ClusterState& state_;
   NodeId author_;
   std::optional<std::uint64_t> start_generation_;
+  CardId first_controller_id_ = 0;
+  bool keeps_leader_ = false;
   std::vector<EarlierStart> earlier_starts_;
   std::uint32_t partition_count_ = state_.get_partition_count();
   std::optional<MemberTable> members_;

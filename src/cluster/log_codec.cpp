@@ -147,7 +147,6 @@ EarlierStartMessages encode_earlier_starts(std::span<const EarlierStart> starts)
     proto::EarlierStart& message = *messages.Add();
     message.set_generation(start.generation);
     message.set_last_version(start.last_version);
-    message.mutable_presumed_exits()->Add(start.presumed_exits.begin(), start.presumed_exits.end());
   }
   return messages;
 }
@@ -155,9 +154,7 @@ EarlierStartMessages encode_earlier_starts(std::span<const EarlierStart> starts)
 std::vector<EarlierStart> decode_earlier_starts(const EarlierStartMessages& messages) {
   std::vector<EarlierStart> starts;
   for (const proto::EarlierStart& message : messages) {
-    starts.push_back({message.generation(),
-                      message.last_version(),
-                      {message.presumed_exits().begin(), message.presumed_exits().end()}});
+    starts.push_back({message.generation(), message.last_version()});
   }
   return starts;
 }

@@ -27,6 +27,10 @@ struct MemberConfig {
   SettingValues min_start_settings = {};
   /// The process replaces an earlier one of this card, so it must not undo the card's removal.
   bool is_restart = false;
+  /// If not 0, the cluster whose log allocated `card_id`. No other admits this process.
+  std::uint64_t expected_cluster_id = 0;
+  /// If not 0, the start whose options this process has. No other admits it.
+  std::uint64_t expected_generation = 0;
 };
 
 /// Returns the active member that `config` describes.

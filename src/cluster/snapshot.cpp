@@ -179,6 +179,7 @@ std::string ClusterState::serialize_snapshot() const {
   snapshot.set_history_hash(history_hash_);
   snapshot.set_leader(leader_);
   snapshot.mutable_start()->set_generation(start_generation_);
+  snapshot.mutable_start()->set_first_controller_id(first_controller_id_);
   snapshot.mutable_start()->set_partition_count(get_partition_count());
   *snapshot.mutable_start()->mutable_earlier_starts() = encode_earlier_starts(earlier_starts_);
   snapshot.set_lost_partition_count(lost_partition_count_);
@@ -241,6 +242,7 @@ StateChange ClusterState::apply_snapshot(std::string_view snapshot_bytes,
   state.leader_ = snapshot.leader();
   state.annotation_ = decode_annotation(snapshot.annotation());
   state.start_generation_ = snapshot.start().generation();
+  state.first_controller_id_ = snapshot.start().first_controller_id();
   state.earlier_starts_ = decode_earlier_starts(snapshot.start().earlier_starts());
   state.lost_partition_count_ = snapshot.lost_partition_count();
   state.highest_card_id_ = snapshot.highest_card_id();

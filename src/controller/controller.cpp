@@ -16,6 +16,7 @@
 #include "controller/log/cluster_start.h"
 #include "controller/log/device_path_requests.h"
 #include "controller/log/election.h"
+#include "controller/log/id_reservations.h"
 #include "controller/membership/embedded_membership.h"
 
 namespace flowring {
@@ -57,19 +58,20 @@ class Controller::Implementation {
   const ChunkCache& get_chunk_cache() const { return chunk_cache_; }
   bool is_leader() const { return state_.get_leader() == config_.member.node_id; }
 
-  StartPhase get_start_phase(TimePoint now) const { return start_guard_.get_phase(now); }
-  bool is_superseded(TimePoint now) const { return start_guard_.is_superseded(now); }
+  bool is_started() const { return start_guard_.is_started(); }
+  StartStatus get_start_status(TimePoint now) const { return start_guard_.get_status(now); }
   std::string describe_store_problem(TimePoint now) const { return store_.describe_problem(now); }
 
-  void reserve_card_ids(CardId highest_card_id) {
-    peers_.record_reserved_card_id(highest_card_id);
-    session_.set_highest_reserved_card_id(highest_card_id);
+  void record_exit_statement(const ExitStatement& statement) {
+    start_guard_.record_exit_statement(statement);
+    request_paced_decision();
   }
 
   void handle_messages(std::span<const InboundMessage> messages, TimePoint now) {
     const ControlChannel::ForeignHandler handle_foreign_message =
         [&](const proto::ControlMessage& message) {
-          start_guard_.record_foreign_card(message.heartbeat().service_card_host(), now);
+          second_cluster_detector_.record_foreign_card(message.heartbeat().service_card_host(),
+                                                       now);
         };
     for (const InboundMessage& segment : messages) {
       if (auto message = channel_.receive_segment(segment, handle_foreign_message)) {
@@ -97,6 +99,7 @@ class Controller::Implementation {
     if (result.kind == StoreRequest::Kind::kAppend) {
       has_untransmitted_entry_ = true;
       rebalancer_.handle_append_result(result.outcome == StoreResult::Outcome::kSuccess);
+      id_reservations_.handle_append_result(result.outcome == StoreResult::Outcome::kSuccess);
     }
     store_.handle_result(result, now);
     request_immediate_decision();
@@ -118,6 +121,10 @@ class Controller::Implementation {
       AdminResult result = remove_before_start(*removal, now);
       result.id = id;
       listener_.handle_admin_result(std::move(result));
+    } else if (const auto* allocation = std::get_if<AllocateCardIdsCommand>(&command);
+               allocation != nullptr && !context_.is_started()) {
+      id_reservations_.submit_command(id, allocation->count);
+      request_paced_decision();
     } else {
       admin_queue_.submit_command(id, std::move(command));
       request_paced_decision();
@@ -127,6 +134,7 @@ class Controller::Implementation {
   void cancel_admin_command(AdminCommandId id) {
     status_poller_.cancel_command(id);
     admin_queue_.cancel_command(id);
+    id_reservations_.cancel_command(id);
   }
 
   TimePoint process_timeouts(TimePoint now) {
@@ -164,7 +172,7 @@ class Controller::Implementation {
   /// The start drops every earlier member, so the removal only confirms that these have exited.
   AdminResult remove_before_start(const RemoveCardsCommand& removal, TimePoint now) {
     AdminResult result;
-    if (start_guard_.get_phase(now) == StartPhase::kListening || !store_.has_read_store()) {
+    if (start_guard_.get_status(now).phase == StartPhase::kListening || !store_.has_read_store()) {
       result.outcome = AdminResult::Outcome::kNotLeader;
       result.error_message = "this controller does not know yet whether the cluster is running";
       return result;
@@ -175,7 +183,7 @@ class Controller::Implementation {
       return result;
     }
     try {
-      start_guard_.confirm_exits(make_admin_operation(removal, context_)->list_stopped_nodes(now));
+      start_guard_.record_removal(make_admin_operation(removal, context_)->list_stopped_nodes(now));
     } catch (const std::invalid_argument& error) {
       result.outcome = AdminResult::Outcome::kRefused;
       result.error_message = error.what();
@@ -191,14 +199,9 @@ class Controller::Implementation {
   }
 
   void handle_control_message(NodeId sender, proto::ControlMessage& message, TimePoint now) {
-    if (message.ring_version() != 0 && config_.abandoned_generation != 0 &&
-        message.start_generation() == config_.abandoned_generation) {
-      if (message.has_heartbeat()) {
-        send_heartbeat_reply(sender, "its cluster was abandoned for an earlier one", now);
-      }
-      return;
-    }
-    if (start_guard_.intercept_earlier_start(sender, message, now)) {
+    if (start_guard_.is_misdirected(message.heartbeat()) ||
+        (config_.rejoins_running_cluster && !start_guard_.was_removed(sender) &&
+         second_cluster_detector_.intercept_earlier_start(sender, message, now))) {
       return;
     }
     try {
@@ -331,6 +334,7 @@ class Controller::Implementation {
     }
     if (context_.is_started()) {
       override_sets_.reset();
+      id_reservations_.reject_commands();
       rebalancer_.update_progress(now);
       event_reporter_.handle_rebalance_progress(rebalancer_.is_degraded(),
                                                 rebalancer_.is_rebalancing());
@@ -374,7 +378,7 @@ class Controller::Implementation {
     EntryBuilder builder(state_, config_.member.node_id);
     bool is_failover = false;
     if (!context_.is_started()) {
-      if (start_guard_.allows_start(now)) {
+      if (start_guard_.allows_start(now) && !id_reservations_.add_entry(builder, now)) {
         add_cluster_start(config_, start_guard_, state_, peers_, ring_manager_, builder, now);
       }
     } else if (!is_leader()) {
@@ -431,7 +435,6 @@ class Controller::Implementation {
     admin_queue_.add_changes(builder, now);
     const bool awaits_sweeps = policy_activator_.add_activation(builder, now);
     device_path_requests_.add_changes(builder);
-    builder.reserve_card_ids(peers_.get_highest_reserved_card_id());
     add_pickup_end(builder, now);
     membership_.admit_joiners(builder, now);
     membership_.remove_unused_members(rebalancer_.get_summary(), builder, now);
@@ -462,7 +465,9 @@ class Controller::Implementation {
   /// Kept in the store until the cluster has started.
   std::shared_ptr<const StoredSets> override_sets_;
   PeerRecordTable peers_{state_};
-  StartGuard start_guard_{config_, state_, peers_, listener_};
+  SecondClusterDetector second_cluster_detector_{state_, listener_};
+  StartGuard start_guard_{config_, state_, peers_, store_, second_cluster_detector_, listener_};
+  IdReservations id_reservations_{config_, state_, peers_, listener_};
   Election election_{config_.member, state_, peers_};
   Membership membership_{state_, peers_};
   EmbeddedMembership embedded_membership_{state_, peers_};
@@ -470,8 +475,9 @@ class Controller::Implementation {
   Rebalancer rebalancer_{state_, peers_, ring_manager_};
   /// Present while this controller leads.
   std::optional<FailureDetector> failure_detector_;
-  const ControllerContext context_{config_,        state_,        peers_, membership_, rebalancer_,
-                                   event_history_, chunk_keeper_, store_, start_guard_};
+  const ControllerContext context_{
+      config_,        state_,        peers_, membership_,  rebalancer_,
+      event_history_, chunk_keeper_, store_, start_guard_, second_cluster_detector_};
   PolicyActivator policy_activator_{context_};
   PickupTimer pickup_timer_;
   AdminQueue admin_queue_{context_, listener_};
@@ -522,8 +528,8 @@ void Controller::cancel_admin_command(AdminCommandId id) {
 
 const ClusterState& Controller::get_state() const { return implementation_->get_state(); }
 
-void Controller::reserve_card_ids(CardId highest_card_id) {
-  implementation_->reserve_card_ids(highest_card_id);
+void Controller::record_exit_statement(const ExitStatement& statement) {
+  implementation_->record_exit_statement(statement);
 }
 
 std::string Controller::describe_store_problem(TimePoint now) const {
@@ -532,11 +538,11 @@ std::string Controller::describe_store_problem(TimePoint now) const {
 
 const ChunkCache& Controller::get_chunk_cache() const { return implementation_->get_chunk_cache(); }
 
-StartPhase Controller::get_start_phase(TimePoint now) const {
-  return implementation_->get_start_phase(now);
+StartStatus Controller::get_start_status(TimePoint now) const {
+  return implementation_->get_start_status(now);
 }
 
-bool Controller::is_superseded(TimePoint now) const { return implementation_->is_superseded(now); }
+bool Controller::is_started() const { return implementation_->is_started(); }
 
 bool Controller::is_leader() const { return implementation_->is_leader(); }
 

@@ -3,6 +3,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "cluster/chunk_cache.h"
@@ -28,19 +29,19 @@ struct ControllerConfig {
   /// members, and starts the cluster again only once every card with a copy is known to have
   /// exited.
   bool rejoins_running_cluster = false;
-  /// Returns true only with proof that the process has exited. It is polled, and must not block.
-  std::function<bool(const Member&)> poll_exit = [](const Member&) { return false; };
+  /// Returns whether no other host can run the cluster, except those that the store lists. Only
+  /// then may an empty store get its first entry, or a table start without any other host.
+  std::function<bool()> is_only_host = [] { return true; };
   /// An earlier incarnation called Listener::record_cluster_start() for `start_generation`. A store
   /// without that start has lost it, so the controller waits for a process that has the log.
   bool has_cluster_started = false;
-  /// The generation of a second cluster that this host has given up, or 0. A process that still has
-  /// its log, such as an embedded card, is told to exit, and restores no store.
-  std::uint64_t abandoned_generation = 0;
   /// How long to listen for a process that has a log before starting the cluster. It protects a
   /// controller that has lost `has_cluster_started` together with its store.
   Duration start_delay{};
   /// The cluster starts when this many service cards ask to join. At least 2.
   std::uint32_t initial_service_card_count = 3;
+  /// The lowest id that AllocateCardIdsCommand returns.
+  CardId first_allocated_id = 1;
 
   // Used only if the store is empty.
   std::uint32_t partition_count = kPartitionCount;
@@ -73,6 +74,24 @@ enum class StartPhase : std::uint8_t {
   kListening,  ///< The controller does not know yet whether the cluster is running.
   kWaiting,    ///< It has heard no running member, and waits for the conditions of a start.
   kStarted,
+};
+
+struct StartStatus {
+  StartPhase phase{};
+  /// The generation that runs, or else the one that the controller would start.
+  std::uint64_t generation = 0;
+  /// In kWaiting: no earlier table exists, so the controller allocates card ids.
+  bool is_stop_proven = false;
+  /// What the start waits for, and what would end the wait. Empty if it needs nobody's action.
+  std::string wait_reason = {};
+};
+
+/// A host's authenticated statement that it runs none of `cards`.
+struct ExitStatement {
+  /// Empty if unknown.
+  std::string sender_ip_address;
+  /// The id and pid of each.
+  std::set<std::pair<CardId, std::uint32_t>> cards;
 };
 
 struct RingPlan;
@@ -120,16 +139,13 @@ class Controller : public StateMachine {
   void submit_admin_command(AdminCommandId id, AdminCommand command, TimePoint now);
   /// Forgets a command. What it has committed stays in effect.
   void cancel_admin_command(AdminCommandId id);
-  /// Keeps every AllocateCardIdsCommand above the ids that were allocated before the cluster
-  /// started.
-  void reserve_card_ids(CardId highest_card_id);
+  void record_exit_statement(const ExitStatement& statement);
 
   const ClusterState& get_state() const;
   const ChunkCache& get_chunk_cache() const;
   bool is_leader() const;
-  StartPhase get_start_phase(TimePoint now) const;
-  /// See StartGuard::is_superseded().
-  bool is_superseded(TimePoint now) const;
+  bool is_started() const;
+  StartStatus get_start_status(TimePoint now) const;
   /// Returns "" for a healthy metadata store.
   std::string describe_store_problem(TimePoint now) const;
 

@@ -20,6 +20,7 @@ struct ControllerContext {
   ChunkKeeper& chunk_keeper;
   StoreSession& store;
   const StartGuard& start_guard;
+  const SecondClusterDetector& second_cluster_detector;
 
   bool is_started() const { return start_guard.is_started(); }
 };

@@ -4,7 +4,6 @@
 #include "base/heap_reserve.h"
 #include "daemon/daemon_runtime.h"
 #include "daemon/daemons.h"
-#include "daemon/exit_prober.h"
 #include "daemon/process_resources.h"
 #include "interface/interface_card.h"
 #include "service/service_card.h"
@@ -37,14 +36,6 @@ void run_card(const DaemonConfig& config, CardConfig card_config, std::size_t he
                      : kTimeSliceNs);
   retain_freed_heap();
   card_config.member = runtime.make_member_config();
-  FileDescriptor probe_socket;
-  if constexpr (std::is_same_v<Card, ServiceCard>) {
-    probe_socket = listen_for_exit_probes(card_config.member.address);
-    if (!probe_socket.is_open()) {
-      spdlog::info("cannot listen on TCP port={}: a firewall's rejection can count as an exit",
-                   card_config.member.address.port);
-    }
-  }
   prefault_heap_under_load(heap_reserve_size, card_config.member);
   card_config.hash_key = derive_hash_key(runtime.get_key());
   Card card(card_config, runtime.get_sink());

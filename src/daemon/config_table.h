@@ -24,6 +24,8 @@ class ConfigReader {
       : table_(table), source_name_(std::move(source_name)) {}
 
   void require_key(const std::string& key) { required_keys_.push_back(key); }
+  /// Accepts a key of an earlier release.
+  void ignore_key(const std::string& key) { take_node(key); }
 
   /// `limits` is empty, a number's minimum and maximum, or a vector of the allowed strings.
   template <typename Value, typename... Limits>
@@ -129,6 +131,7 @@ class ConfigReader {
 class ConfigWriter {
  public:
   void require_key(const std::string& /*key*/) {}
+  void ignore_key(const std::string& /*key*/) {}
 
   template <typename Value, typename... Limits>
   void visit_value(const std::string& key, const Value& value, const Limits&... /*limits*/) {

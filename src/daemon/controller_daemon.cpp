@@ -3,7 +3,6 @@
 #include <atomic>
 #include <boost/asio/post.hpp>
 #include <boost/asio/thread_pool.hpp>
-#include <fstream>
 #include <future>
 #include <map>
 
@@ -12,8 +11,7 @@
 #include "base/text_file.h"
 #include "daemon/daemon_runtime.h"
 #include "daemon/daemons.h"
-#include "daemon/exit_prober.h"
-#include "daemon/initial_card_ids.h"
+#include "daemon/only_host_record.h"
 #include "daemon/process_resources.h"
 #include "daemon/process_state_sampler.h"
 #include "daemon/start_record.h"
@@ -54,10 +52,7 @@ class ControllerDaemon final : public AdminBackend, private Controller::Listener
         bootstrap_files_{format_daemon_config(config), read_policy_override(config.controller)},
         runtime_(config),
         controller_(make_controller_config(), runtime_.get_sink(), *this),
-        initial_card_ids_(config.controller),
-        store_(config.controller) {
-    controller_.reserve_card_ids(initial_card_ids_.get_highest_id());
-  }
+        store_(config.controller) {}
 
   void run_until_stopped() {
     const std::filesystem::path data_directory = config_.controller.data_directory;
@@ -99,27 +94,8 @@ class ControllerDaemon final : public AdminBackend, private Controller::Listener
     call_on_polling_thread([&] { reader(controller_); });
   }
 
-  std::optional<CardId> allocate_card_ids(std::uint32_t count) override {
-    return call_on_polling_thread([&]() -> std::optional<CardId> {
-      if (controller_.get_start_phase(Clock::now()) == StartPhase::kStarted) {
-        return std::nullopt;
-      }
-      if (config_.address != config_.controllers.front()) {
-        throw HttpError(kHttpUnavailable,
-                        "only the first controller allocates card ids before the cluster starts");
-      }
-      const CardId first_id = initial_card_ids_.allocate_ids(count);
-      controller_.reserve_card_ids(initial_card_ids_.get_highest_id());
-      return first_id;
-    });
-  }
-
-  void confirm_exit(CardId card_id, std::uint32_t pid) override {
-    post_to_polling_thread([this, card_id, pid] {
-      for (const Member& member : controller_.get_state().get_members()) {
-        if (member.card_id == card_id && member.pid == pid) exit_prober_.record_exit(member);
-      }
-    });
+  void record_exit_statement(ExitStatement statement) override {
+    call_on_polling_thread([&] { controller_.record_exit_statement(statement); });
   }
 
   const BootstrapFiles& get_bootstrap_files() const override { return bootstrap_files_; }
@@ -131,13 +107,9 @@ class ControllerDaemon final : public AdminBackend, private Controller::Listener
     config.member = runtime_.make_member_config();
     config.start_generation = options.start_generation;
     config.has_cluster_started = has_start_record(options.data_directory, options.start_generation);
-    std::ifstream(std::filesystem::path(options.data_directory) / kAbandonedRecordFileName) >>
-        config.abandoned_generation;
     config.rejoins_running_cluster = options.rejoin_running_cluster;
-    config.poll_exit = [this](const Member& member) {
-      return member.address.host == config_.controller.stopped_host ||
-             exit_prober_.poll_exit(member, Clock::now());
-    };
+    config.is_only_host = [this] { return only_host_record_.is_only_host(); };
+    config.first_allocated_id = options.first_allocated_id;
     config.start_delay = std::chrono::milliseconds(options.start_delay_ms);
     config.initial_service_card_count = options.initial_service_card_count;
     config.initial_policy_text = get_example_policy_text();
@@ -169,6 +141,7 @@ class ControllerDaemon final : public AdminBackend, private Controller::Listener
     }
     for (const TaskQueue::Task& task : polling_tasks_.take_tasks()) {
       task();
+      only_host_record_.update_marker(controller_);
       runtime_.transmit_output();  // A new entry must not wait for the input that has queued.
     }
   }
@@ -254,10 +227,9 @@ class ControllerDaemon final : public AdminBackend, private Controller::Listener
   std::atomic<AdminCommandId> last_command_id_ = 0;
 
   // Polling thread only.
-  ExitProber exit_prober_{config_.address.host};
+  OnlyHostRecord only_host_record_{config_, runtime_.get_key()};
   Controller controller_;
   std::map<AdminCommandId, std::promise<AdminResult>> pending_commands_;
-  InitialCardIds initial_card_ids_;
   bool has_started_failover_ = false;
 
   StoreRunner store_;

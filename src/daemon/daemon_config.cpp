@@ -3,6 +3,7 @@
 #include <sched.h>
 #include <sys/utsname.h>
 
+#include <charconv>
 #include <sstream>
 
 #include "base/text_file.h"
@@ -53,7 +54,7 @@ void visit_controller_options(Table& table, ControllerOptions& options) {
   }
   table.visit_value("start_generation", options.start_generation, 1, kMaxInteger);
   table.visit_value("rejoin_running_cluster", options.rejoin_running_cluster);
-  table.visit_value("stopped_host", options.stopped_host);
+  table.ignore_key("stopped_host");
   table.visit_value("start_delay_ms", options.start_delay_ms, 0, kMaxStartDelayMs);
   table.visit_value("initial_service_card_count", options.initial_service_card_count,
                     kMinServiceCardCount, kMaxCardId);
@@ -93,6 +94,8 @@ void visit_config(Table& table, DaemonConfig& config) {
     visit_controller_options(table, config.controller);
   } else {
     table.visit_value("min_start_settings", config.min_start_settings);
+    table.visit_value("cluster_id", config.cluster_id);
+    table.visit_value("expected_generation", config.expected_generation, 0, kMaxInteger);
   }
 }
 
@@ -111,6 +114,20 @@ std::string get_daemon_command(MemberRole role) {
   std::string command(to_string(role));
   std::replace(command.begin(), command.end(), ' ', '-');
   return command;
+}
+
+std::string format_cluster_id(std::uint64_t cluster_id) {
+  return cluster_id == 0 ? "" : fmt::format("{:016x}", cluster_id);
+}
+
+std::uint64_t parse_cluster_id(const std::string& text) {
+  std::uint64_t cluster_id = 0;
+  std::from_chars(text.data(), text.data() + text.size(), cluster_id, 16);
+  if (format_cluster_id(cluster_id) != text) {
+    throw std::invalid_argument(
+        fmt::format("cluster_id={} must be 16 lowercase hexadecimal digits", text));
+  }
+  return cluster_id;
 }
 
 std::string get_host_name() {

@@ -31,7 +31,6 @@ struct ControllerOptions {
   bool etcd_compact_history = false;
   std::uint64_t start_generation = 1;
   bool rejoin_running_cluster = false;
-  std::string stopped_host;
   std::uint32_t start_delay_ms = 1000;
   std::uint32_t initial_service_card_count = kMinServiceCardCount;
   CardId first_allocated_id = 1;
@@ -69,11 +68,18 @@ struct DaemonConfig {
   SettingValues min_start_settings;
   /// From the command line. See MemberConfig.
   bool is_restart = false;
+  /// In hexadecimal, because a TOML integer is signed. Empty for any cluster.
+  std::string cluster_id;
+  std::uint64_t expected_generation = 0;
   ControllerOptions controller;
 };
 
 /// Returns the subcommand that runs a daemon, such as "service-card".
 std::string get_daemon_command(MemberRole role);
+
+std::string format_cluster_id(std::uint64_t cluster_id);
+/// Returns 0 for "". Throws std::invalid_argument.
+std::uint64_t parse_cluster_id(const std::string& text);
 
 /// Returns the machine's host name, the default of the key `host`.
 std::string get_host_name();

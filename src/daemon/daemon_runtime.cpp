@@ -79,6 +79,8 @@ MemberConfig DaemonRuntime::make_member_config() {
   member.controller_addresses = config_.controllers;
   member.min_start_settings = config_.min_start_settings;
   member.is_restart = config_.is_restart && config_.role != MemberRole::kController;
+  member.expected_cluster_id = parse_cluster_id(config_.cluster_id);
+  member.expected_generation = config_.is_restart ? 0 : config_.expected_generation;
   member.fill_process_statistics = [this](CardStatistics& statistics) {
     fill_process_statistics(statistics);
   };

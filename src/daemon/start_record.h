@@ -12,9 +12,6 @@ namespace flowring {
 /// Has the last `start_generation` with which a controller has seen the cluster run.
 inline constexpr const char* kStartRecordFileName = "started-generation";
 
-/// Has ControllerConfig::abandoned_generation.
-inline constexpr const char* kAbandonedRecordFileName = "abandoned-generation";
-
 inline bool has_start_record(const std::filesystem::path& data_directory,
                              std::uint64_t generation) {
   const std::filesystem::path path = data_directory / kStartRecordFileName;

@@ -31,10 +31,10 @@ std::ptrdiff_t count_serving_cards(const std::vector<MemberStatus>& cards) {
 
 void check_control_plane(const ClusterStatus& status, Problems& problems) {
   if (status.ring_version == 0) {
-    problems.push_back({kCritical, "not_started",
-                        fmt::format("the cluster has not started: {} service cards have asked to "
-                                    "join so far",
-                                    status.service_cards.size())});
+    problems.push_back(
+        {kCritical, "not_started",
+         "the cluster has not started" +
+             (status.start_wait_reason.empty() ? "" : ": " + status.start_wait_reason)});
   } else if (!status.has_leader) {
     problems.push_back({kCritical, "no_leader", "no controller leads, so no card can fail over"});
   }
@@ -65,10 +65,11 @@ void check_control_plane(const ClusterStatus& status, Problems& problems) {
     problems.push_back(
         {kCritical,
          "second_cluster",
-         fmt::format("the service cards on host {} belong to an earlier cluster, which has no "
-                     "controller: to rejoin it, save `conntrack -L`, run `down` and `up` here, and "
-                     "load the listing; to end it, run `down --no-wait` there",
-                     host),
+         fmt::format(
+             "the service cards on host {} belong to an earlier cluster, which has no "
+             "controller: to rejoin it, save `conntrack -L`, run `down` here, move the directory "
+             "aside, repeat `up`, and load the listing; to end it, run `down --no-wait` there",
+             host),
          {{"host", host}}});
   }
   if (status.has_lost_policy_sets) {

@@ -10,10 +10,9 @@
 #include "cli/launcher/etcd.h"
 #include "cli/launcher/host_drain.h"
 #include "cli/launcher/host_join.h"
-#include "cli/launcher/host_rejoin.h"
+#include "cli/launcher/host_starter.h"
 #include "cli/launcher/launch.h"
 #include "cli/launcher/node_prober.h"
-#include "cli/launcher/start_conflict.h"
 #include "controller/admin/admin.h"
 
 namespace flowring {
@@ -292,10 +291,9 @@ std::uint64_t drain_for_restart(const ClusterDirectory& directory, AdminClient& 
   return client.post("/v1/cards/prepare-restart", {{"ids", {daemon.id}}}).at("copied_record_count");
 }
 
-/// Returns false while no controller answers, or the log may be that of an earlier start.
-bool is_known_as_removed(const ClusterDirectory& directory, AdminClient& client,
-                         const DaemonConfig& daemon) {
-  if (daemon.role == MemberRole::kController || directory.are_all_ids_provisional()) return false;
+/// Returns false while no controller answers.
+bool is_known_as_removed(AdminClient& client, const DaemonConfig& daemon) {
+  if (daemon.role == MemberRole::kController) return false;
   try {
     return is_card_removed(client.call_any_controller("/v1/membership"), daemon);
   } catch (const HttpError& /*error*/) {
@@ -377,7 +375,7 @@ json restart_card(const ClusterDirectory& directory, CardId id) {
   const DaemonConfig daemon = find_local_daemon(directory, id);
   std::uint64_t drained_record_count = 0;
   FileDescriptor lock = prepare_card_stop(directory, {id}, [&] {
-    if (is_known_as_removed(directory, client, daemon)) {
+    if (is_known_as_removed(client, daemon)) {
       throw std::runtime_error(fmt::format(
           "card {} is removed, leaving or of another host, so it is not started again", id));
     }
@@ -396,68 +394,9 @@ json restart_card(const ClusterDirectory& directory, CardId id) {
   return result;
 }
 
-std::size_t renumber_cards_of_earlier_start(const ClusterDirectory& directory,
-                                            const HostState& state,
-                                            std::vector<DaemonConfig> crashed_cards,
-                                            AdminClient& client, Launch& launch) {
-  const bool is_running = is_cluster_running(client, launch);
-  json leadership;
-  json membership;
-  launch.wait_until("a controller lists the members", [&] {
-    leadership = client.call_any_controller("/v1/leader");
-    membership = client.call_any_controller("/v1/membership");
-    return true;
-  });
-  if (is_running && leadership.at("start_generation") <= state.start_generation) return 0;
-  std::set<CardId> used_ids;
-  for (const DaemonConfig& daemon : directory.load_daemon_configs()) {
-    const ProcessHandle process = read_pid_file(directory.get_pid_path(get_process_name(daemon)));
-    // The controller will continue the cluster when it hears this card.
-    if (!is_running && daemon.role != MemberRole::kController && flowring::is_running(process) &&
-        find_member(membership.at("members"), daemon.id).value("pid", 0) == process.pid) {
-      return 0;
-    }
-    used_ids.insert(daemon.id);
-  }
-  const bool are_cards_new = !is_running && directory.are_all_ids_provisional();
-  std::erase_if(crashed_cards, [&](const DaemonConfig& card) {
-    if (are_cards_new) return false;  // The log describes other cards with these ids.
-    if (has_removal_record(membership, card)) return true;
-    const json member = find_member(membership.at("members"), card.id);
-    if (member.empty()) return is_card_removed(membership, card);
-    return member.at("host") == card.address.host &&
-           member.at("role").get<std::string>() == to_string(card.role) &&
-           (is_running || member.at("leaving").get<bool>());
-  });
-  if (crashed_cards.empty()) return 0;
-  for (const DaemonConfig& card : crashed_cards) used_ids.erase(card.id);
-  CardId id = 0;
-  do {  // The controller does not know the ids of this host's other daemons.
-    id = allocate_card_ids(client, crashed_cards.size(), launch);
-  } while (used_ids.lower_bound(id) != used_ids.lower_bound(id + crashed_cards.size()));
-  const FileDescriptor lock = directory.acquire_lock();
-  if (!is_running) directory.mark_some_ids_provisional();
-  // Another command may have started or removed one meanwhile.
-  std::erase_if(crashed_cards, [&](const DaemonConfig& card) {
-    const std::string name = get_process_name(card);
-    return directory.is_process_running(name) ||
-           !std::filesystem::exists(directory.get_config_path(name));
-  });
-  for (const DaemonConfig& card : crashed_cards) launch.remove_process(get_process_name(card));
-  for (DaemonConfig& card : crashed_cards) {
-    fmt::print(stderr, "restarting crashed {} with id={}: the cluster has started again\n",
-               get_process_name(card), id);
-    card.id = id++;
-    launch.start_daemon(card);
-  }
-  directory.sync_directories();
-  return crashed_cards.size();
-}
-
 std::size_t restart_crashed_processes(const ClusterDirectory& directory) {
   AdminClient client = directory.connect();
   const HostState state = load_compatible_host_state(directory);
-  renumber_controller_of_earlier_start(directory, state);
   Launch launch(directory, state);
   launch.commit();
   std::size_t restarted_count = 0;
@@ -468,29 +407,26 @@ std::size_t restart_crashed_processes(const ClusterDirectory& directory) {
     launch.restart_process(name);
     ++restarted_count;
   };
-  // The supervisor would start the cards with their old ids.
+  // The supervisor would start the cards without checking which cluster gave them their ids.
   FileDescriptor suspension = directory.suspend_card_restarts();
-  std::vector<DaemonConfig> crashed_cards = directory.load_daemon_configs();
-  std::erase_if(crashed_cards, [&](const DaemonConfig& daemon) {
-    return daemon.role == MemberRole::kController ||
-           directory.is_process_running(get_process_name(daemon));
-  });
   // Nothing waits for one process alone: it may need the others for a quorum.
   for (const std::string& name : list_auxiliary_process_names(state)) restart_if_crashed(name);
   for (const DaemonConfig& daemon : directory.load_daemon_configs()) {
     if (daemon.role == MemberRole::kController) restart_if_crashed(get_process_name(daemon));
   }
-  if (!crashed_cards.empty()) {
-    restarted_count +=
-        renumber_cards_of_earlier_start(directory, state, crashed_cards, client, launch);
-  }
-  suspension = {};
-  if (!crashed_cards.empty()) wait_for_final_ids(directory, state, launch);
+  StartWatcher watcher(directory, state);
   json membership;
   launch.wait_until("a controller lists the members", [&] {
-    membership = client.call_any_controller("/v1/membership");
-    return !membership.at("members").empty();
+    watcher.update_report();
+    membership = watcher.connect().call_any_controller("/v1/membership");
+    return !watcher.get_report().cluster_id.empty();
   });
+  launch.get_ports().release_ports();  // The processes have bound them, or `join` needs them.
+  if (rejoin_recreated_cluster(directory, watcher.get_report())) {
+    return directory.list_process_names().size();
+  }
+  watcher.confirm_local_exits();
+  suspension = {};
   bool has_joining_daemon = false;
   for (const DaemonConfig& daemon : load_member_configs(directory, membership)) {
     const std::string name = get_process_name(daemon);
@@ -501,6 +437,7 @@ std::size_t restart_crashed_processes(const ClusterDirectory& directory) {
       has_joining_daemon = true;
     }
   }
+  wait_for_cluster_start(directory, state, watcher, launch);
   confirm_exits_of_leaving_cards(directory, client, launch);
   if (restarted_count == 0 && !has_joining_daemon) return 0;
   wait_until_etcd_is_healthy(directory, state, launch);
@@ -529,7 +466,7 @@ std::size_t restart_host(const ClusterDirectory& directory) {
       try {
         restart_card(directory, daemon.id);
       } catch (const std::runtime_error& /*error*/) {
-        if (!is_known_as_removed(directory, client, daemon)) throw;
+        if (!is_known_as_removed(client, daemon)) throw;
         fmt::print(stderr, "skipping {}: it has been removed\n", get_process_name(daemon));
       }
     });

@@ -31,13 +31,6 @@ nlohmann::json remove_cards(const ClusterDirectory& directory, const CardSelecti
 /// Replaces the process of a card or controller of this host, draining it first if it serves.
 nlohmann::json restart_card(const ClusterDirectory& directory, CardId id);
 
-/// A start of the cluster forgets all earlier ids, and allocates them again. So those of the
-/// `crashed_cards` that belong to an earlier start get new ones. Returns how many it has started.
-std::size_t renumber_cards_of_earlier_start(const ClusterDirectory& directory,
-                                            const HostState& state,
-                                            std::vector<DaemonConfig> crashed_cards,
-                                            AdminClient& client, Launch& launch);
-
 /// Starts all processes of this host that are not running, together, and returns their number.
 std::size_t restart_crashed_processes(const ClusterDirectory& directory);
 

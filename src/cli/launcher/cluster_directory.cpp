@@ -22,7 +22,10 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostState, address, transport, mtu, relay_por
                                    relay_datagram_rate, cpu_layout, record_limit, start_generation,
                                    controllers, uses_etcd, etcd_members, wire_version,
                                    is_supervised, relay_count, runs_relays, previously_used_etcd,
-                                   stopped_host)
+                                   stopped_host, is_initialized)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CardCounts, service, interface)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PendingStart, counts, weight, min_timeouts, is_join, transport,
+                                   mtu)
 
 namespace {
 
@@ -32,11 +35,19 @@ constexpr std::string_view kHostStateFileName = "host.json";
 /// Replaces the host state where a service manager runs the daemons.
 constexpr std::string_view kControllerConfigFileName = "controller.toml";
 constexpr std::string_view kProcessDirectoryName = "processes";
+constexpr std::string_view kPendingStartPath = "processes/pending-start.json";
 
 }  // namespace
 
 std::string get_process_name(const DaemonConfig& config) {
   return fmt::format("{}-{}", get_daemon_command(config.role), config.id);
+}
+
+CardCounts count_cards(const std::vector<DaemonConfig>& daemons) {
+  const auto count_role = [&](MemberRole role) {
+    return static_cast<std::uint32_t>(std::ranges::count(daemons, role, &DaemonConfig::role));
+  };
+  return {count_role(MemberRole::kServiceCard), count_role(MemberRole::kInterfaceCard)};
 }
 
 ClusterDirectory::ClusterDirectory(const fs::path& path) : path_(fs::absolute(path)) {}
@@ -53,18 +64,8 @@ fs::path ClusterDirectory::get_pid_path(const std::string& process_name) const {
   return path_ / kProcessDirectoryName / (process_name + ".pid");
 }
 
-fs::path ClusterDirectory::get_provisional_marker_path() const {
-  return path_ / kProcessDirectoryName / "provisional-ids";
-}
-
-void ClusterDirectory::mark_some_ids_provisional() const {
-  const fs::path path = get_provisional_marker_path();
-  if (!fs::exists(path)) write_text_file(path, "some\n");
-}
-
-bool ClusterDirectory::are_all_ids_provisional() const {
-  std::error_code error;
-  return fs::file_size(get_provisional_marker_path(), error) == 0 && !error;
+LocalMarker ClusterDirectory::get_original_marker() const {
+  return {path_ / "original", load_cluster_key(get_key_path())};
 }
 
 void ClusterDirectory::create_directories() const {
@@ -143,6 +144,7 @@ HostState ClusterDirectory::load_host_state() const {
     state.emplace("relay_count", 1);
     state.emplace("runs_relays", true);
     state.emplace("stopped_host", "");
+    state.emplace("is_initialized", false);
     state.emplace("previously_used_etcd", state.at("uses_etcd").get<bool>());
     return state;
   } catch (const nlohmann::json::exception& error) {
@@ -156,6 +158,18 @@ void ClusterDirectory::save_host_state(const HostState& state) const {
   // has the entry of the key file.
   sync_directory(path_);
 }
+
+bool ClusterDirectory::has_pending_start() const { return fs::exists(path_ / kPendingStartPath); }
+
+PendingStart ClusterDirectory::load_pending_start() const {
+  return nlohmann::json::parse(read_text_file(path_ / kPendingStartPath));
+}
+
+void ClusterDirectory::save_pending_start(const PendingStart& pending) const {
+  write_text_file(path_ / kPendingStartPath, nlohmann::json(pending).dump(2) + "\n");
+}
+
+void ClusterDirectory::remove_pending_start() const { fs::remove(path_ / kPendingStartPath); }
 
 void ClusterDirectory::sync_directories() const {
   for (const fs::path& directory :

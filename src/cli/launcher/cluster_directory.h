@@ -9,12 +9,15 @@
 #include "admin/certificates.h"
 #include "cli/launcher/host_state.h"
 #include "cli/launcher/process.h"
+#include "daemon/local_marker.h"
 #include "transport/file_descriptor.h"
 
 namespace flowring {
 
 /// Returns the name of a daemon's files, such as "service-card-7".
 std::string get_process_name(const DaemonConfig& config);
+
+CardCounts count_cards(const std::vector<DaemonConfig>& daemons);
 
 /// The files of one cluster on one host; docs/configuration.md lists them. Methods throw
 /// std::runtime_error.
@@ -28,12 +31,8 @@ class ClusterDirectory {
   std::filesystem::path get_config_path(const std::string& process_name) const;
   std::filesystem::path get_log_path(const std::string& process_name) const;
   std::filesystem::path get_pid_path(const std::string& process_name) const;
-  /// Exists from when cards start without a running cluster until their ids are final.
-  std::filesystem::path get_provisional_marker_path() const;
-  /// Creates that marker beside cards of an earlier start. Keeps an existing one.
-  void mark_some_ids_provisional() const;
-  /// Returns whether the marker covers every card, so that none was a member of an earlier start.
-  bool are_all_ids_provisional() const;
+  /// Valid from the first start on, except in a copy of the directory. Requires the key file.
+  LocalMarker get_original_marker() const;
 
   /// Creates the directory and its subdirectories, accessible to their owner alone.
   void create_directories() const;
@@ -52,6 +51,10 @@ class ClusterDirectory {
   bool has_host_state() const;
   HostState load_host_state() const;
   void save_host_state(const HostState& state) const;
+  bool has_pending_start() const;
+  PendingStart load_pending_start() const;
+  void save_pending_start(const PendingStart& pending) const;
+  void remove_pending_start() const;
   /// Makes the names of the files that a restart needs survive a power loss.
   /// The caller holds the lock.
   void sync_directories() const;

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "cli/launcher/host_start.h"
+#include "cli/launcher/control_plane_layout.h"
 
 namespace flowring {
 
@@ -9,10 +9,7 @@ struct ClusterOptions {
   std::optional<std::uint64_t> capacity;
   /// The service cards of all hosts, which must join before the cluster starts.
   std::uint32_t total_service_card_count = 0;
-  /// Empty for the directory's previous store, or SQLite in a new directory.
-  std::string metadata_store;
-  /// The two other hosts that run a controller and an etcd member.
-  std::vector<std::string> controller_peers;
+  StoreOptions store;
   std::optional<std::string> policy_text;
   SettingValues settings;
   /// 0 for no relays.
@@ -20,7 +17,16 @@ struct ClusterOptions {
   std::optional<std::uint32_t> relay_count;
 };
 
+/// The decisions of `up` that need neither the directory nor a port.
+struct ClusterPlan {
+  CardCounts counts;
+  std::uint32_t total_service_card_count = 0;
+  std::uint64_t capacity = 0;
+  SettingValues timeouts;
+  HostState state;
+};
+
 /// Implements `up`. Throws std::exception, after stopping the processes that it started.
-void start_cluster(const ClusterDirectory& directory, const ClusterOptions& options);
+void start_cluster(const ClusterDirectory& directory, ClusterOptions options);
 
 }  // namespace flowring

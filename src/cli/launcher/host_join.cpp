@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "admin/http_error.h"
 #include "base/text_file.h"
@@ -94,21 +95,56 @@ DaemonConfig parse_controller_config(const json& bootstrap_files) {
                              "the controller's configuration", MemberRole::kController);
 }
 
-/// Returns the configuration of the controller that `client` calls, with its policy stored here.
-DaemonConfig fetch_controller_config(const ClusterDirectory& directory, AdminClient client,
-                                     const Launch& launch) {
-  json files;
-  launch.wait_until(
-      "the controller answers",
-      [&] {
-        files = client.call_any_controller("/v1/bootstrap");
-        return true;
-      },
-      kContactTimeoutSeconds);
+/// Also stores the policy of the controller's start here.
+DaemonConfig install_controller_config(const ClusterDirectory& directory, const json& files) {
   DaemonConfig config = parse_controller_config(files);
   config.controller.policy_file =
       files.contains("policy") ? install_policy(directory, files["policy"]) : "";
   return config;
+}
+
+void copy_cluster_options(const DaemonConfig& source, const PendingStart& pending,
+                          HostState& state) {
+  state.transport = pending.transport.empty() ? source.transport : pending.transport;
+  state.mtu = pending.mtu == 0 ? source.mtu : pending.mtu;
+  state.relay_port = source.relay_port;
+  state.relay_count = source.relay_count;
+  state.record_limit = source.record_limit;
+  state.start_generation = source.controller.start_generation;
+}
+
+/// Starts the relays, and the controller and etcd member of a controller peer.
+void start_host_services(const ClusterDirectory& directory, const DaemonConfig& source,
+                         HostState& state, Launch& launch) {
+  state.controllers = source.controllers;
+  state.uses_etcd = false;
+  state.etcd_members.clear();
+  state.runs_relays = !is_relay_listening(load_cluster_key(directory.get_key_path()), state, 0);
+  reserve_relay_ports(state, launch.get_ports());
+  launch.start_relays();
+  if (const std::optional<std::size_t> index = find_local_controller(state)) {
+    start_local_controller(directory, *index, source, state, launch);
+  }
+}
+
+/// Returns the values that the relays, controller and etcd member of a joined host depend on.
+auto get_service_options(const HostState& state, const std::vector<NodeAddress>& controllers) {
+  std::vector<std::string> endpoints;
+  for (const NodeAddress& controller : controllers) {
+    endpoints.push_back(format_endpoint(controller.ip_address, controller.port));
+  }
+  return std::tuple(endpoints, state.transport, state.mtu, state.relay_port, state.relay_count);
+}
+
+void warn_about_kept_weights(const ClusterDirectory& directory, double weight) {
+  for (const DaemonConfig& card : directory.load_daemon_configs()) {
+    if (card.role == MemberRole::kServiceCard && card.weight != weight) {
+      fmt::print(stderr,
+                 "warning: card {} keeps its weight={}, and not --weight={}: use `card "
+                 "set-weight`\n",
+                 card.id, card.weight, weight);
+    }
+  }
 }
 
 /// Returns `seed`, and then the other controllers of its cluster if this host has joined it before.
@@ -137,39 +173,25 @@ SettingValues select_raisable_timeouts(SettingValues timeouts, const ControllerO
   return std::ranges::any_of(timeouts, is_named) ? SettingValues{} : timeouts;
 }
 
-/// Returns false if no controller leads yet, which may take this host's cards.
-bool raise_timeouts(AdminClient& client, const SettingValues& timeouts, const Launch& launch) {
-  if (timeouts.empty()) return true;
-  if (!is_cluster_running(client, launch)) return false;
-  bool is_raised = true;
-  launch.wait_until("the timeouts fit this host", [&] {
-    try {
-      client.call_any_controller("/v1/settings/raise", json(timeouts).dump());
-    } catch (const HttpError& error) {
-      if (error.get_status() == kHttpConflict) {
-        // As at a start, values that conflict with the operator's settings keep no host out.
-        fmt::print(stderr, "warning: cannot raise the timeouts for this host: {}\n", error.what());
-        return true;
-      }
-      if (error.get_status() != kHttpTimeout) throw;
-      is_raised = false;
-    }
-    return true;
-  });
-  return is_raised;
-}
-
 }  // namespace
+
+bool try_raise_timeouts(AdminClient& client, const SettingValues& timeouts) {
+  try {
+    if (!timeouts.empty()) client.call_any_controller("/v1/settings/raise", json(timeouts).dump());
+  } catch (const HttpError& error) {
+    if (error.get_status() == kHttpTimeout) return false;
+    if (error.get_status() != kHttpConflict) throw;
+    // As at a start, values that conflict with the operator's settings keep no host out.
+    fmt::print(stderr, "warning: cannot raise the timeouts for this host: {}\n", error.what());
+  }
+  return true;
+}
 
 void raise_timeouts_for_added_cards(const ClusterDirectory& directory, CardCounts added_counts,
                                     AdminClient& client, const Launch& launch) {
   Machine machine = inspect_machine();
   machine.is_overloaded = false;  // The host's own polling cards would count as other work.
-  CardCounts counts;
-  for (const DaemonConfig& config : directory.load_daemon_configs()) {
-    counts.service += config.role == MemberRole::kServiceCard ? 1 : 0;
-    counts.interface += config.role == MemberRole::kInterfaceCard ? 1 : 0;
-  }
+  const CardCounts counts = count_cards(directory.load_daemon_configs());
   const auto choose_for_counts =
       [&, layout = directory.load_host_state().cpu_layout](CardCounts host_counts) {
         return choose_timeouts(machine, count_cards_per_core(machine, layout, host_counts), {});
@@ -179,7 +201,9 @@ void raise_timeouts_for_added_cards(const ClusterDirectory& directory, CardCount
   if (timeouts != choose_for_counts(counts)) {
     const DaemonConfig source =
         parse_controller_config(client.call_any_controller("/v1/bootstrap"));
-    raise_timeouts(client, select_raisable_timeouts(timeouts, source.controller), launch);
+    launch.wait_until("the timeouts fit this host", [&] {
+      return try_raise_timeouts(client, select_raisable_timeouts(timeouts, source.controller));
+    });
   }
 }
 
@@ -191,43 +215,105 @@ void join_cluster(const ClusterDirectory& directory, const JoinOptions& options)
   const NodeAddress seed = resolve_endpoint(options.controller, kDefaultPort);
   HostState state;
   state.address = choose_host_address(host, find_source_address(seed));
-  state.cpu_layout = plan_cpu_layout(machine, counts, host.cpus);
+  state.cpu_layout = options.cpu_layout.value_or(plan_cpu_layout(machine, counts, host.cpus));
+  state.is_supervised = !host.skips_supervision;
+  state.relay_datagram_rate = host.relay_datagram_rate;
+  PendingStart pending{.counts = counts,
+                       .weight = options.weight,
+                       .is_join = true,
+                       .transport = host.transport.value_or(""),
+                       .mtu = host.mtu.value_or(0)};
   FileDescriptor lock = claim_directory(directory);
   install_key(directory, key, state.address.ip_address);
 
   Launch launch(directory, state, host.timeout_s);
   fmt::print(stderr, "contacting {}\n", format_admin_url(seed));
-  const DaemonConfig source =
-      fetch_controller_config(directory, {list_known_controllers(directory, seed), key}, launch);
-  state.transport = host.transport.value_or(source.transport);
-  state.mtu = host.mtu.value_or(source.mtu);
-  state.relay_port = source.relay_port;
-  state.relay_count = source.relay_count;
-  state.runs_relays = !is_relay_listening(key, state, 0);
-  state.is_supervised = !host.skips_supervision;
-  state.relay_datagram_rate = host.relay_datagram_rate;
-  state.record_limit = source.record_limit;
-  state.start_generation = source.controller.start_generation;
-  state.controllers = source.controllers;
+  AdminClient client(list_known_controllers(directory, seed), key);
+  json files;
+  launch.wait_until(
+      "the controller answers",
+      [&] { return !(files = client.call_any_controller("/v1/bootstrap")).is_null(); },
+      kContactTimeoutSeconds);
+  get_unused_key_marker(host.key_file, key).remove_file();
+  get_only_host_marker(directory.get_path(), key).remove_file();
+  const DaemonConfig source = install_controller_config(directory, files);
+  copy_cluster_options(source, pending, state);
   check_memory(machine, counts, scale_record_limit(state.record_limit, options.weight));
-  reserve_relay_ports(state, launch.get_ports());
-  launch.start_relays();
-  if (const std::optional<std::size_t> index = find_local_controller(state)) {
-    start_local_controller(directory, *index, source, state, launch);
-  }
+  start_host_services(directory, source, state, launch);
   directory.save_host_state(state);
-  AdminClient client(state.controllers, key);
-  const SettingValues timeouts = select_raisable_timeouts(
+  pending.min_timeouts = select_raisable_timeouts(
       choose_timeouts(machine, count_cards_per_core(machine, state.cpu_layout, counts),
                       measure_min_round_trip(key, state.address.ip_address, source.address)),
       source.controller);
-  launch.set_min_start_settings(timeouts);
-  const bool are_raised = raise_timeouts(client, timeouts, launch);
-  start_joining_cards(directory, state, counts, options.weight, client, launch);
-  finish_host_start(directory, state, launch, std::move(lock), host.skips_wait);
-  if (!are_raised) raise_timeouts(client, timeouts, launch);
-  fmt::print("started {} service cards and {} interface cards on host {}\ndirectory: {}\n",
-             counts.service, counts.interface, state.address.host, directory.get_path().string());
+  const StartOutcome outcome = finish_host_start(
+      directory, host, pending, /*may_need_other_hosts=*/true, state, launch, std::move(lock));
+  warn_about_kept_weights(directory, options.weight);
+  fmt::print("{} on host {}\ndirectory: {}\n", describe_started_cards(counts, outcome),
+             state.address.host, directory.get_path().string());
+}
+
+void follow_later_start(const ClusterDirectory& directory, const json& bootstrap_files,
+                        std::uint64_t generation, const PendingStart& pending, HostState& state,
+                        Launch& launch) {
+  const DaemonConfig source = install_controller_config(directory, bootstrap_files);
+  const auto previous_options = get_service_options(state, state.controllers);
+  copy_cluster_options(source, pending, state);
+  state.start_generation = std::max(state.start_generation, generation);
+  if (get_service_options(state, source.controllers) == previous_options) {
+    directory.save_host_state(state);
+    return;
+  }
+  const bool had_supervisor = directory.is_process_running(kSupervisorProcessName);
+  // In reverse order, the supervisor goes first. It has the earlier state.
+  for (const std::string& name : directory.list_process_names() | std::views::reverse) {
+    if (name != kStarterProcessName && name.find("card") == std::string::npos) {
+      launch.remove_process(name);
+    }
+  }
+  launch.get_ports().release_ports();
+  start_host_services(directory, source, state, launch);
+  directory.save_host_state(state);
+  if (had_supervisor) start_background_processes(directory, state);
+}
+
+bool rejoin_recreated_cluster(const ClusterDirectory& directory, const StartReport& report) {
+  const std::vector<DaemonConfig> daemons = directory.load_daemon_configs();
+  if (directory.has_pending_start() || std::ranges::none_of(daemons, [&](const DaemonConfig& card) {
+        return !card.cluster_id.empty() && card.cluster_id != report.cluster_id;
+      })) {
+    return false;
+  }
+  const HostState state = directory.load_host_state();
+  JoinOptions options{
+      .host = {},
+      .controller = format_endpoint(report.controller.ip_address, report.controller.port),
+      .cpu_layout = state.cpu_layout};
+  HostOptions& host = options.host;
+  host.service_card_count = count_cards(daemons).service;
+  host.interface_card_count = count_cards(daemons).interface;
+  host.address = state.address.ip_address;
+  host.host = state.address.host;
+  host.port = state.address.port;
+  host.relay_datagram_rate = state.relay_datagram_rate;
+  host.key_file = directory.get_key_path();
+  host.skips_supervision = !state.is_supervised;
+  {
+    const FileDescriptor lock = directory.acquire_lock();
+    for (const DaemonConfig& card : daemons) {
+      if (card.role == MemberRole::kController) continue;
+      if (card.role == MemberRole::kServiceCard) options.weight = card.weight;
+      if (directory.is_process_running(get_process_name(card))) {
+        throw std::runtime_error(fmt::format(
+            "{} runs for another cluster than that of the controller at {}: to give that up, run "
+            "`flowring down --no-wait` and `flowring join`",
+            get_process_name(card), options.controller));
+      }
+    }
+    fmt::print(stderr, "the cluster at {} was created again: joining it\n", options.controller);
+    stop_host(directory);
+  }
+  join_cluster(directory, options);
+  return true;
 }
 
 }  // namespace flowring

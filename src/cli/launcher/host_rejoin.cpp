@@ -6,17 +6,12 @@
 
 #include "admin/http_error.h"
 #include "admin/status_json.h"
-#include "base/text_file.h"
 #include "cli/launcher/etcd.h"
 
 namespace flowring {
 namespace {
 
 using nlohmann::json;
-
-bool is_relay_port(const HostState& state, std::uint32_t port) {
-  return port >= state.relay_port && port < state.relay_port + count_local_relays(state);
-}
 
 /// Returns, by id, the members of this host that have no daemon in the directory and certainly do
 /// not run: their port is free, or belongs to another process of the directory.
@@ -35,19 +30,22 @@ std::map<CardId, json> list_stopped_members(const ClusterDirectory& directory,
   return stopped_members;
 }
 
-/// Returns the id of the first controller in the running cluster. Controllers have consecutive ids.
-std::optional<CardId> find_first_controller_id(const HostState& state,
-                                               const nlohmann::json& members) {
-  for (const nlohmann::json& member : members) {
+/// For the log of a release that did not record this id. Controllers have consecutive ids. Returns
+/// 0 without a controller.
+CardId find_first_controller_id(const HostState& state, const json& members) {
+  CardId lowest_id = 0;
+  for (const json& member : members) {
+    if (member.at("role").get<std::string>() != to_string(MemberRole::kController)) continue;
+    const CardId id = member.at("id");
     for (std::size_t index = 0; index < state.controllers.size(); ++index) {
-      if (member.at("role").get<std::string>() == to_string(MemberRole::kController) &&
-          member.at("ip_address") == state.controllers[index].ip_address &&
+      if (member.at("ip_address") == state.controllers[index].ip_address &&
           member.at("port") == state.controllers[index].port) {
-        return member.at("id").get<CardId>() - index;
+        return id - index;
       }
     }
+    if (lowest_id == 0 || id < lowest_id) lowest_id = id;
   }
-  return std::nullopt;
+  return lowest_id;
 }
 
 void replace_etcd_member(const ClusterDirectory& directory, const HostState& state,
@@ -69,112 +67,81 @@ void replace_etcd_member(const ClusterDirectory& directory, const HostState& sta
 
 }  // namespace
 
-CardId allocate_card_ids(AdminClient& client, std::uint32_t count, const Launch& launch) {
-  json reply;
-  launch.wait_until("a controller allocates card ids", [&] {
-    try {
-      reply = client.call_any_controller("/v1/cards/allocate", json{{"count", count}}.dump());
-    } catch (const HttpError& error) {
-      if (error.get_status() != kHttpTimeout) throw;
-    }
-    return !reply.is_null();
-  });
-  return reply.at("first_id");
+CardId allocate_card_ids(AdminClient& client, std::uint32_t count) {
+  try {
+    return client.call_any_controller("/v1/cards/allocate", json{{"count", count}}.dump())
+        .at("first_id");
+  } catch (const HttpError& error) {
+    if (error.get_status() != kHttpTimeout) throw;
+    throw HttpError(kHttpUnavailable, "no controller has allocated card ids yet");
+  }
 }
 
-bool is_cluster_running(AdminClient& client, const Launch& launch) {
-  std::string phase;
-  launch.wait_until("a controller knows whether the cluster is running", [&] {
-    phase = client.call_any_controller("/v1/leader").at("start_phase");
-    return phase != "listening";
-  });
-  return phase == "started";
-}
-
-void restore_controller_ids(const ClusterDirectory& directory, const HostState& state,
-                            const json& members, Launch& launch) {
-  const std::optional<CardId> first_id = find_first_controller_id(state, members);
+bool restore_controller_ids(const ClusterDirectory& directory, const HostState& state,
+                            CardId first_controller_id, const json& members, Launch& launch) {
+  if (first_controller_id == 0) first_controller_id = find_first_controller_id(state, members);
   std::vector<DaemonConfig> controllers;
   for (DaemonConfig& daemon : directory.load_daemon_configs()) {
-    if (!first_id || daemon.role != MemberRole::kController) continue;
-    const CardId id = *first_id + (std::ranges::find(state.controllers, daemon.address) -
-                                   state.controllers.begin());
+    if (first_controller_id == 0 || daemon.role != MemberRole::kController) continue;
+    const CardId id = first_controller_id + (std::ranges::find(state.controllers, daemon.address) -
+                                             state.controllers.begin());
     if (id == daemon.id) continue;
     launch.remove_process(get_process_name(daemon));
     daemon.id = id;
     controllers.push_back(std::move(daemon));
   }
   for (const DaemonConfig& controller : controllers) launch.start_daemon(controller);
+  return !controllers.empty();
 }
 
-void start_joining_cards(const ClusterDirectory& directory, const HostState& state,
-                         CardCounts counts, double weight, AdminClient& client, Launch& launch) {
-  if (is_cluster_running(client, launch)) {
-    const std::vector<DaemonConfig> daemons = directory.load_daemon_configs();
-    std::vector<DaemonConfig> cards;
-    for (const auto& [id, member] :
-         list_stopped_members(directory, state, launch.fetch_members(client))) {
-      for (const MemberRole role : {MemberRole::kServiceCard, MemberRole::kInterfaceCard}) {
-        std::uint32_t& count = role == MemberRole::kServiceCard ? counts.service : counts.interface;
-        if (count != 0 && member.at("role").get<std::string>() == to_string(role) &&
-            !member.at("leaving").get<bool>()) {
-          DaemonConfig& card = cards.emplace_back(launch.make_config(role, id));
-          card.address.port = member.at("port");
-          if (is_relay_port(state, card.address.port) ||
-              std::ranges::count(daemons, card.address, &DaemonConfig::address) != 0) {
-            card.address.port = 0;
-          }
-          // It gets its predecessor's share of the ring, so it needs the same room.
-          card.weight = member.value("weight", card.weight);
-          card.record_limit = member.value("record_limit", card.record_limit);
-          --count;
-        }
+void replace_stopped_cards(const ClusterDirectory& directory, const HostState& state,
+                           CardCounts counts, double weight, bool is_running, const json& members,
+                           Launch& launch) {
+  const std::vector<DaemonConfig> daemons = directory.load_daemon_configs();
+  std::vector<DaemonConfig> cards;
+  for (const auto& [id, member] : list_stopped_members(directory, state, members)) {
+    for (const MemberRole role : {MemberRole::kServiceCard, MemberRole::kInterfaceCard}) {
+      std::uint32_t& count = role == MemberRole::kServiceCard ? counts.service : counts.interface;
+      if (count == 0 || member.at("role").get<std::string>() != to_string(role) ||
+          member.at("leaving").get<bool>()) {
+        continue;
+      }
+      --count;
+      DaemonConfig& card = cards.emplace_back(launch.make_config(role, id));
+      card.address.port = member.at("port");
+      if (is_relay_port(state, card.address.port) ||
+          std::ranges::count(daemons, card.address, &DaemonConfig::address) != 0 ||
+          (!is_running && state.address.port != 0 &&
+           (card.address.port < state.address.port ||
+            card.address.port > state.address.port + kMaxCardCount))) {
+        card.address.port = 0;
+      }
+      card.weight = weight;
+      card.record_limit = scale_record_limit(state.record_limit, weight);
+      if (is_running) {  // It gets its predecessor's share of the ring, so it needs the same room.
+        card.weight = member.value("weight", card.weight);
+        card.record_limit = member.value("record_limit", card.record_limit);
       }
     }
-    // They start first: an election may need them, and only a leader allocates ids.
-    if (!cards.empty()) launch.start_cards(std::move(cards));
-  } else {
-    write_text_file(directory.get_provisional_marker_path(), "");
   }
-  if (counts.get_total() != 0) {
-    launch.start_cards(counts, allocate_card_ids(client, counts.get_total(), launch), weight);
-  }
+  if (!cards.empty()) launch.start_cards(std::move(cards));
 }
 
-void confirm_local_exits(const ClusterDirectory& directory, const HostState& state,
-                         AdminClient& client) {
-  const std::vector<DaemonConfig> daemons = directory.load_daemon_configs();
-  json members = json::array();
-  for (const json& member : client.list_host_members(state.address.host)) {
-    const auto address = member.get<NodeAddress>();
-    // A daemon of the directory is that member, or proves its exit by asking to join.
-    if (address.ip_address == state.address.ip_address &&
-        std::ranges::count(daemons, address, &DaemonConfig::address) == 0 &&
-        (is_relay_port(state, address.port) || is_udp_port_free(address))) {
-      members.push_back({{"id", member.at("id")}, {"pid", member.at("pid")}});
-    }
+bool request_stale_member_removal(const ClusterDirectory& directory, const HostState& state,
+                                  AdminClient& client) {
+  std::vector<CardId> ids;
+  for (const auto& [id, member] :
+       list_stopped_members(directory, state, client.list_host_members(state.address.host))) {
+    if (!member.at("leaving").get<bool>() || !member.at("dead").get<bool>()) ids.push_back(id);
   }
-  if (members.empty()) return;
-  client.call_any_controller("/v1/cards/confirm-exits", json{{"members", members}}.dump());
-}
-
-void remove_stale_members(const ClusterDirectory& directory, const HostState& state,
-                          AdminClient& client, const Launch& launch) {
-  launch.wait_until("this host's stopped members are removed", [&] {
-    std::vector<CardId> ids;
-    for (const auto& [id, member] :
-         list_stopped_members(directory, state, client.list_host_members(state.address.host))) {
-      if (!member.at("leaving").get<bool>() || !member.at("dead").get<bool>()) ids.push_back(id);
-    }
-    if (ids.empty()) return true;
-    try {
-      client.call_any_controller("/v1/cards/force-remove", json{{"ids", ids}}.dump());
-    } catch (const HttpError& error) {
-      // The next member list shows whether the removal is committed.
-      if (error.get_status() != kHttpTimeout && error.get_status() != kHttpConflict) throw;
-    }
-    return false;
-  });
+  if (ids.empty()) return true;
+  try {
+    client.call_any_controller("/v1/cards/force-remove", json{{"ids", ids}}.dump());
+  } catch (const HttpError& error) {
+    // The next member list shows whether the removal is committed.
+    if (error.get_status() != kHttpTimeout && error.get_status() != kHttpConflict) throw;
+  }
+  return false;
 }
 
 void start_etcd_members(const ClusterDirectory& directory, const HostState& state, Launch& launch) {

@@ -6,30 +6,26 @@
 
 namespace flowring {
 
-/// Waits until a controller knows whether the cluster is running, and returns that.
-bool is_cluster_running(AdminClient& client, const Launch& launch);
+/// Returns the first of `count` consecutive unused ids. Throws HttpError.
+CardId allocate_card_ids(AdminClient& client, std::uint32_t count);
 
-/// Returns the first of `count` consecutive unused ids.
-CardId allocate_card_ids(AdminClient& client, std::uint32_t count, const Launch& launch);
+/// Restarts this host's controllers if their ids differ from the log's, as when the cluster was
+/// created with another number of cards on the first host. Returns whether it did. `members` is
+/// /v1/members, which decides if `first_controller_id` is 0. The caller holds the lock.
+bool restore_controller_ids(const ClusterDirectory& directory, const HostState& state,
+                            CardId first_controller_id, const nlohmann::json& members,
+                            Launch& launch);
 
-/// Restarts this host's controllers if their ids differ from those in `members` (/v1/members), as
-/// when the cluster was started with another number of cards on the first host.
-void restore_controller_ids(const ClusterDirectory& directory, const HostState& state,
-                            const nlohmann::json& members, Launch& launch);
+/// Starts up to `counts` cards with the ids and ports of this host's stopped `members`. If the
+/// cluster `is_running`, they also keep their weights and record limits. The caller holds the lock.
+void replace_stopped_cards(const ClusterDirectory& directory, const HostState& state,
+                           CardCounts counts, double weight, bool is_running,
+                           const nlohmann::json& members, Launch& launch);
 
-/// Starts cards that replace this host's stopped members, with their ids and ports, and gives any
-/// further cards new ids. Those are provisional if the cluster is not running.
-void start_joining_cards(const ClusterDirectory& directory, const HostState& state,
-                         CardCounts counts, double weight, AdminClient& client, Launch& launch);
-
-/// Tells a controller that waits to start the cluster which of this host's members have exited.
-void confirm_local_exits(const ClusterDirectory& directory, const HostState& state,
-                         AdminClient& client);
-
-/// Removes this host's stopped members that no daemon of the directory replaces. They would keep
-/// their share of the ring.
-void remove_stale_members(const ClusterDirectory& directory, const HostState& state,
-                          AdminClient& client, const Launch& launch);
+/// Requests the removal of this host's stopped members that no daemon of the directory replaces.
+/// They would keep their share of the ring. Returns true if there are none. Throws HttpError.
+bool request_stale_member_removal(const ClusterDirectory& directory, const HostState& state,
+                                  AdminClient& client);
 
 /// Starts this host's etcd members. If one exits, because its data is missing, old or damaged, it
 /// waits for the quorum of the others and becomes a new member, which copies their data.

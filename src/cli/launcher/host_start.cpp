@@ -7,12 +7,19 @@
 
 #include "base/text_file.h"
 #include "cli/launcher/etcd.h"
-#include "cli/launcher/host_rejoin.h"
-#include "cli/launcher/start_conflict.h"
+#include "cli/launcher/host_starter.h"
 #include "client/client_config.h"
+#include "daemon/start_record.h"
 
 namespace flowring {
 namespace {
+
+using namespace std::chrono_literals;
+
+/// How long one wait reason lasts before a command returns. Hosts that start at the same time end
+/// it sooner.
+constexpr Duration kMaxForegroundWait = 10s;
+constexpr Duration kMaxForegroundWaitWithNoWait = 2s;
 
 std::size_t count_running_processes(const ClusterDirectory& directory) {
   const std::vector<std::string> names = directory.list_process_names();
@@ -27,18 +34,18 @@ std::vector<std::string> list_names_with_prefix(const ClusterDirectory& director
   return names;
 }
 
-void start_supervisor(const ClusterDirectory& directory, const HostState& state) {
-  const FileDescriptor lock = directory.acquire_lock();
-  if (directory.list_process_names().empty()) return;  // `down` has run meanwhile.
-  Launch launch(directory, state);
-  launch.commit();
-  for (const char* name : {kSupervisorProcessName, kGuardProcessName}) launch.restart_process(name);
+/// `had_log` tells, while no controller can read the store, that the cluster has run before.
+bool is_waiting_for_other_hosts(const StartWatcher& watcher, bool had_log,
+                                bool may_need_other_hosts) {
+  const StartReport& report = watcher.get_report();
+  return watcher.get_wait_duration() >= kMaxForegroundWait &&
+         (report.cluster_id.empty() ? had_log : report.start_generation != 0) &&
+         (may_need_other_hosts || !report.is_stop_proven);
 }
 
 /// The cards serve during a rebalance. After an error, a service manager would kill them, and begin
 /// the same rebalance again.
 void wait_for_rebalance(AdminClient& client, Launch& launch) {
-  launch.wait_until_joined(client);
   try {
     launch.wait_until_serving(client);
   } catch (const WaitTimeoutError& error) {
@@ -101,32 +108,73 @@ void start_controller(Launch& launch, const HostState& state, std::size_t index,
   launch.start_daemon(config);
 }
 
-void finish_host_start(const ClusterDirectory& directory, const HostState& state, Launch& launch,
-                       FileDescriptor lock, bool skips_wait) {
-  update_client_config(directory, state, nlohmann::json::array());
-  AdminClient client = directory.connect();
+void start_background_processes(const ClusterDirectory& directory, const HostState& state) {
+  Launch launch(directory, state);
+  launch.commit();
+  std::vector<std::string> names;
+  if (state.is_supervised) names = {kSupervisorProcessName, kGuardProcessName};
+  if (directory.has_pending_start()) names.emplace_back(kStarterProcessName);
+  for (const std::string& name : names) {
+    if (!directory.is_process_running(name)) launch.restart_process(name);
+  }
+}
+
+StartOutcome finish_host_start(const ClusterDirectory& directory, const HostOptions& options,
+                               const PendingStart& pending, bool may_need_other_hosts,
+                               HostState& state, Launch& launch, FileDescriptor lock) {
+  directory.save_pending_start(pending);
+  HostStarter starter(directory, state, launch);
+  const StartWatcher& watcher = starter.get_watcher();
   lock = {};  // `down` may end a long wait.
+  const bool had_log =
+      state.controllers.front().ip_address != state.controllers.back().ip_address &&
+      (pending.is_join ? directory.get_original_marker().is_valid()
+                       : read_start_record(directory.get_path()) != 0);
+  bool has_joined = false;
   try {
-    launch.wait_until("a controller answers",
-                      [&] { return client.call_any_controller("/v1/leader").is_object(); });
-    if (!skips_wait) {
-      wait_for_final_ids(directory, state, launch);
-      launch.wait_until_joined(client);
-    }
-    launch.commit();
+    launch.wait_until(
+        [&] {
+          const std::string& reason = watcher.get_report().wait_reason;
+          return reason.empty() ? "every started process has joined the cluster"
+                                : "the cluster starts: " + reason;
+        },
+        [&] {
+          has_joined = starter.advance_start();
+          return has_joined ||
+                 (options.skips_wait
+                      ? starter.has_all_cards() ||
+                            watcher.get_wait_duration() >= kMaxForegroundWaitWithNoWait
+                      : is_waiting_for_other_hosts(watcher, had_log, may_need_other_hosts));
+        });
   } catch (const std::exception&) {
     if (!launch.is_committed() &&
         directory.load_host_state().start_generation == state.start_generation) {
       std::filesystem::remove(directory.get_path() / kClientConfigFileName);
+      directory.remove_pending_start();
     }
     throw;
   }
-  if (state.is_supervised) start_supervisor(directory, state);
-  if (is_cluster_running(client, launch)) remove_stale_members(directory, state, client, launch);
-  if (!skips_wait) wait_for_rebalance(client, launch);
-  const nlohmann::json members = launch.fetch_members(client);
+  launch.commit();
   lock = directory.acquire_lock();
-  update_client_config(directory, state, members);
+  if (!std::filesystem::exists(directory.get_path() / kClientConfigFileName)) {
+    throw std::runtime_error("`down` has stopped the processes of this start");
+  }
+  start_background_processes(directory, state);
+  lock = {};
+  if (has_joined) {
+    starter.finish_start();
+    AdminClient client = directory.connect();
+    if (!options.skips_wait) wait_for_rebalance(client, launch);
+  } else if (!options.skips_wait) {
+    fmt::print(stderr, "the start continues in the background, and `flowring status` shows it\n");
+  }
+  return {watcher.get_report(), starter.has_all_cards(), has_joined};
+}
+
+std::string describe_started_cards(CardCounts counts, const StartOutcome& outcome) {
+  return fmt::format("{} {} service cards and {} interface cards",
+                     outcome.has_all_cards ? "started" : "waiting to start", counts.service,
+                     counts.interface);
 }
 
 std::size_t stop_host(const ClusterDirectory& directory) {
@@ -141,7 +189,7 @@ std::size_t stop_host(const ClusterDirectory& directory) {
   }
   directory.remove_processes(directory.list_process_names());
   std::filesystem::remove(directory.get_path() / kClientConfigFileName);
-  std::filesystem::remove(directory.get_provisional_marker_path());
+  directory.remove_pending_start();
   return running_count;
 }
 

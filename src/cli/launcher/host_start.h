@@ -4,6 +4,7 @@
 #include <string>
 
 #include "cli/launcher/launch.h"
+#include "cli/launcher/start_watcher.h"
 #include "transport/transport_config.h"
 
 // The steps that `up`, `join` and `down` share.
@@ -46,9 +47,27 @@ std::string install_policy(const ClusterDirectory& directory, const std::string&
 void start_controller(Launch& launch, const HostState& state, std::size_t index, CardId id,
                       const ControllerOptions& options);
 
-/// Makes the directory serve other commands, and waits for the cluster unless `skips_wait`.
-void finish_host_start(const ClusterDirectory& directory, const HostState& state, Launch& launch,
-                       FileDescriptor lock, bool skips_wait);
+/// Starts the supervisor, if the host has one, and the starter, if the directory needs one.
+/// Replaces neither. The caller holds the lock.
+void start_background_processes(const ClusterDirectory& directory, const HostState& state);
+
+struct StartOutcome {
+  StartReport report;
+  bool has_all_cards = false;
+  /// False if the starter continues in the background.
+  bool has_joined = false;
+};
+
+/// Starts the cards of `pending`, and waits until they serve. It returns earlier with
+/// `options.skips_wait`, or if a cluster that has run before keeps waiting for other hosts, since a
+/// script may start those only afterwards. Only `may_need_other_hosts` counts missing cards as
+/// that.
+StartOutcome finish_host_start(const ClusterDirectory& directory, const HostOptions& options,
+                               const PendingStart& pending, bool may_need_other_hosts,
+                               HostState& state, Launch& launch, FileDescriptor lock);
+
+/// Returns the start of the first line that `up` and `join` print.
+std::string describe_started_cards(CardCounts counts, const StartOutcome& outcome);
 
 /// Stops every process of the directory, and returns how many were running. The caller locks it.
 std::size_t stop_host(const ClusterDirectory& directory);

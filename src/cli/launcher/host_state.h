@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "cli/launcher/cpu_layout.h"
+#include "cluster/settings.h"
 #include "wire/message.h"
 
 namespace flowring {
@@ -35,6 +36,8 @@ struct HostState {
   std::uint64_t start_generation = 0;
   std::vector<NodeAddress> controllers;
   bool is_supervised = false;
+  /// `init` has fixed the store, and the default address.
+  bool is_initialized = false;
   bool uses_etcd = false;
   /// The store of the last successful start, which counts until `start_generation` has started.
   bool previously_used_etcd = false;
@@ -42,6 +45,19 @@ struct HostState {
   std::string stopped_host;
   /// They never change, because the data directories of etcd record them.
   std::vector<EtcdMember> etcd_members;
+};
+
+/// The cards of an `up` or `join`, from then until they have joined the cluster.
+struct PendingStart {
+  CardCounts counts;
+  double weight = 1;
+  /// The values to which this host raises the cluster's timeouts.
+  SettingValues min_timeouts = {};
+  /// The host takes the first host's options, also those of a repeated `up`.
+  bool is_join = false;
+  /// The options of `join` that override those, or "" and 0.
+  std::string transport = {};
+  std::uint32_t mtu = 0;
 };
 
 }  // namespace flowring

@@ -190,7 +190,9 @@ DaemonConfig Launch::make_config(MemberRole role, CardId id) const {
   config.relay_count = state_.relay_count;
   config.controllers = state_.controllers;
   config.record_limit = state_.record_limit;
-  config.min_start_settings = min_start_settings_;
+  config.min_start_settings = join_conditions_.min_start_settings;
+  config.cluster_id = join_conditions_.cluster_id;
+  config.expected_generation = join_conditions_.expected_generation;
   config.background_cpus = choose_background_cpus(state_.cpu_layout, role);
   if (state_.is_supervised) {
     for (const char* name : {kSupervisorProcessName, kGuardProcessName}) {
@@ -262,7 +264,8 @@ void Launch::restart_process(const std::string& name) {
     restart_daemon(*config);
   } else if (const std::optional<std::uint32_t> index = find_relay_index(name)) {
     restart_relay(*index);
-  } else if (name == kSupervisorProcessName || name == kGuardProcessName) {
+  } else if (name == kSupervisorProcessName || name == kGuardProcessName ||
+             name == kStarterProcessName) {
     // They stay in the cards' session, because the cards that they start inherit it.
     start_subcommand(name, {name, "--directory", directory_.get_path()}, false);
   } else {
@@ -375,6 +378,11 @@ void Launch::check_processes() const {
 
 void Launch::wait_until(const std::string& description, const std::function<bool()>& condition,
                         std::uint32_t max_timeout_s) const {
+  wait_until([&] { return description; }, condition, max_timeout_s);
+}
+
+void Launch::wait_until(const std::function<std::string()>& describe,
+                        const std::function<bool()>& condition, std::uint32_t max_timeout_s) const {
   const std::uint32_t timeout_s = std::min(timeout_s_, max_timeout_s);
   const TimePoint start_time = Clock::now();
   std::string last_error;
@@ -390,7 +398,7 @@ void Launch::wait_until(const std::string& description, const std::function<bool
     std::this_thread::sleep_for(std::clamp<Duration>((Clock::now() - start_time) / 10, 5ms, 250ms));
   }
   throw WaitTimeoutError(
-      fmt::format("timed out after {} s waiting until {}{}", timeout_s, description, last_error));
+      fmt::format("timed out after {} s waiting until {}{}", timeout_s, describe(), last_error));
 }
 
 json Launch::fetch_members(AdminClient& client) const {

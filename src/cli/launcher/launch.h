@@ -17,6 +17,8 @@ inline constexpr std::uint32_t kDefaultLaunchTimeoutSeconds = 300;
 inline constexpr const char* kSupervisorProcessName = "supervisor";
 /// Restarts only the supervisor.
 inline constexpr const char* kGuardProcessName = "supervisor-guard";
+/// Runs while the directory has a PendingStart that no command waits for.
+inline constexpr const char* kStarterProcessName = "starter";
 
 /// Returns the processes of a host that are neither cards nor controllers.
 std::vector<std::string> list_auxiliary_process_names(const HostState& state);
@@ -39,6 +41,13 @@ class WaitTimeoutError : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
+/// The keys of a card's configuration that concern only its join request.
+struct JoinConditions {
+  SettingValues min_start_settings = {};
+  std::string cluster_id = {};
+  std::uint64_t expected_generation = 0;
+};
+
 /// Starts processes on this host and waits for them to serve. Unless commit() is called, the
 /// destructor drains and removes them again, or keeps them all if that would lose records. While it
 /// exists, SIGINT, SIGTERM and SIGHUP make the waits throw. Methods throw std::runtime_error.
@@ -52,7 +61,7 @@ class Launch {
   PortAllocator& get_ports() { return ports_; }
 
   /// Applies to the cards that are configured afterwards.
-  void set_min_start_settings(SettingValues values) { min_start_settings_ = std::move(values); }
+  void set_join_conditions(JoinConditions conditions) { join_conditions_ = std::move(conditions); }
 
   /// Returns a configuration with this host's values, but no port or CPU.
   DaemonConfig make_config(MemberRole role, CardId id) const;
@@ -73,6 +82,10 @@ class Launch {
 
   /// Polls `condition`, which may throw while no controller answers. Throws if a process exits.
   void wait_until(const std::string& description, const std::function<bool()>& condition,
+                  std::uint32_t max_timeout_s = UINT32_MAX) const;
+  /// As above, with a description that is known only at the timeout.
+  void wait_until(const std::function<std::string()>& describe,
+                  const std::function<bool()>& condition,
                   std::uint32_t max_timeout_s = UINT32_MAX) const;
   void wait_until_relays_listen() const;
   /// Returns /v1/members of the first controller that answers.
@@ -104,7 +117,7 @@ class Launch {
   const HostState& state_;
   std::uint32_t timeout_s_;
   PortAllocator ports_;
-  SettingValues min_start_settings_;
+  JoinConditions join_conditions_;
   std::map<std::string, ProcessHandle> processes_;
   std::map<CardId, pid_t> daemon_pids_;
   std::vector<DaemonConfig> started_daemons_;

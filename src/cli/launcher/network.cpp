@@ -2,7 +2,6 @@
 
 #include <fmt/core.h>
 #include <netdb.h>
-#include <poll.h>
 #include <sys/socket.h>
 #include <sys/un.h>
 
@@ -111,35 +110,6 @@ std::string find_source_address(const NodeAddress& peer) {
 
 bool is_udp_port_free(const NodeAddress& address) {
   return can_bind(address.ip_address, address.port, SOCK_DGRAM);
-}
-
-std::string wait_for_remote_sender(const std::string& ip_address,
-                                   const std::vector<std::uint16_t>& ports, Duration duration) {
-  std::vector<FileDescriptor> sockets;
-  std::vector<pollfd> requests;
-  for (const std::uint16_t port : ports) {
-    const AddressList address = resolve_address(ip_address, port);
-    FileDescriptor socket = open_socket(address->ai_family, SOCK_DGRAM | SOCK_NONBLOCK);
-    if (::bind(socket.get(), address->ai_addr, address->ai_addrlen) != 0) continue;
-    requests.push_back({socket.get(), POLLIN, 0});
-    sockets.push_back(std::move(socket));
-  }
-  constexpr int kPollTimeoutMs = 50;
-  for (const TimePoint deadline = Clock::now() + duration;
-       !sockets.empty() && Clock::now() < deadline;) {
-    ::poll(requests.data(), requests.size(), kPollTimeoutMs);
-    for (const FileDescriptor& socket : sockets) {
-      sockaddr_storage storage{};
-      addrinfo sender{};
-      sender.ai_addr = reinterpret_cast<sockaddr*>(&storage);
-      sender.ai_addrlen = sizeof storage;
-      if (::recvfrom(socket.get(), nullptr, 0, 0, sender.ai_addr, &sender.ai_addrlen) >= 0 &&
-          format_ip_address(sender) != ip_address) {
-        return format_ip_address(sender);
-      }
-    }
-  }
-  return {};
 }
 
 PortAllocator::PortAllocator(std::string ip_address, std::uint16_t first_port)

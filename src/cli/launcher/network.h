@@ -4,7 +4,6 @@
 #include <string>
 #include <vector>
 
-#include "base/clock.h"
 #include "transport/file_descriptor.h"
 #include "wire/node.h"
 
@@ -25,11 +24,6 @@ std::string find_source_address(const NodeAddress& peer);
 /// `address` must be one of this host.
 bool is_udp_port_free(const NodeAddress& address);
 
-/// Listens for `duration` at those `ports` of `ip_address` that are free. Returns the address of
-/// the first other host that sends a datagram, or "".
-std::string wait_for_remote_sender(const std::string& ip_address,
-                                   const std::vector<std::uint16_t>& ports, Duration duration);
-
 /// Chooses ports for processes that bind them later. Until it is destroyed, no other launcher on
 /// this machine chooses the same ports. Methods throw std::runtime_error.
 class PortAllocator {
@@ -47,6 +41,8 @@ class PortAllocator {
   void reserve_port(std::uint16_t port);
   /// Keeps every launcher away from `port`, bound or not. Returns false if another one holds it.
   bool lock_port(std::uint16_t port);
+  /// Ends every reservation and lock.
+  void release_ports() { locks_.clear(); }
   /// Reserves `port` if it is free.
   bool try_reserve_port(std::uint16_t port);
 

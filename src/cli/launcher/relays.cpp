@@ -52,4 +52,8 @@ bool is_relay_listening(const ClusterKey& key, const HostState& state, std::uint
   return connect_to_local_peer(key, node_id).is_open();
 }
 
+bool is_relay_port(const HostState& state, std::uint32_t port) {
+  return port >= state.relay_port && port < state.relay_port + count_local_relays(state);
+}
+
 }  // namespace flowring

@@ -24,4 +24,6 @@ NodeAddress get_relay_address(const HostState& state, std::uint32_t relay_index)
 void reserve_relay_ports(const HostState& state, PortAllocator& ports);
 bool is_relay_listening(const ClusterKey& key, const HostState& state, std::uint32_t relay_index);
 
+bool is_relay_port(const HostState& state, std::uint32_t port);
+
 }  // namespace flowring

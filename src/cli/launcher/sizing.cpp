@@ -96,6 +96,13 @@ std::uint64_t compute_record_limit(std::uint64_t capacity, std::uint32_t service
   return static_cast<std::uint64_t>(std::ceil(mean * kRecordLimitHeadroom + 6 * std::sqrt(mean)));
 }
 
+std::uint64_t compute_capacity(std::uint64_t record_limit, double weight) {
+  const double root_of_mean =
+      (std::sqrt(9 + kRecordLimitHeadroom * static_cast<double>(record_limit)) - 3) /
+      kRecordLimitHeadroom;
+  return static_cast<std::uint64_t>(root_of_mean * root_of_mean * weight / 2);
+}
+
 std::uint64_t scale_record_limit(std::uint64_t record_limit, double weight) {
   return static_cast<std::uint64_t>(std::ceil(static_cast<double>(record_limit) * weight));
 }

@@ -18,6 +18,7 @@ using RegisterFunction = void (*)(CLI::App&, GlobalOptions&);
 
 // clang-format off
 constexpr std::initializer_list<RegisterFunction> kCommands = {
+    register_init_command,
     register_up_command,
     register_join_command,
     register_down_command,

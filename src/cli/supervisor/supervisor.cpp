@@ -8,9 +8,7 @@
 #include <thread>
 
 #include "admin/http_error.h"
-#include "cli/launcher/card_operations.h"
 #include "cli/launcher/launch.h"
-#include "cli/launcher/start_conflict.h"
 #include "cli/supervisor/hang_watchdog.h"
 #include "cli/supervisor/restart_backoff.h"
 #include "daemon/daemon_runtime.h"
@@ -26,8 +24,6 @@ constexpr Duration kScanInterval = 1s;
 /// No packet waits for a card's restart, so it leaves the CPUs to the failover at first.
 constexpr Duration kMinCardRestartDelay = 1s;
 constexpr auto kMemberQueryTimeout = 1s;
-/// No other process is restarted meanwhile.
-constexpr std::uint32_t kRenumberingTimeoutSeconds = 2;
 
 bool has_role(const std::string& process_name, MemberRole role) {
   return process_name.starts_with(get_daemon_command(role));
@@ -36,15 +32,6 @@ bool has_role(const std::string& process_name, MemberRole role) {
 bool is_card(const std::string& process_name) {
   return has_role(process_name, MemberRole::kServiceCard) ||
          has_role(process_name, MemberRole::kInterfaceCard);
-}
-
-/// As is_card_removed(), but false if another card has merely taken the id.
-bool has_left(const nlohmann::json& membership, const DaemonConfig& card) {
-  if (has_removal_record(membership, card)) return true;
-  const nlohmann::json member = find_member(membership.at("members"), card.id);
-  return is_card_removed(membership, card) &&
-         (member.empty() || (member.at("host") == card.address.host &&
-                             member.at("role").get<std::string>() == to_string(card.role)));
 }
 
 class Supervisor {
@@ -72,8 +59,6 @@ class Supervisor {
     TimePoint start_time;
     TimePoint restart_time = TimePoint::max();
     RestartBackoff backoff;
-    /// The log has shown the card's removal. A later start forgets an unfinished one.
-    bool was_removed = false;
     std::jthread watchdog;
   };
 
@@ -99,7 +84,6 @@ class Supervisor {
     process.start_time = Clock::now();
     process.restart_time = TimePoint::max();
     process.exit_descriptor = open_exit_descriptor(read_pid_file(directory_.get_pid_path(name)));
-    process.was_removed &= !process.exit_descriptor.is_open();
     return process.exit_descriptor.is_open();
   }
 
@@ -122,9 +106,7 @@ class Supervisor {
     }
     if (card_names.empty()) return;
     const nlohmann::json membership = query_membership();
-    const bool allows_restart = !membership.is_null() &&
-                                !directory_.are_card_restarts_suspended() &&
-                                ensure_current_ids(card_names, membership);
+    const bool allows_restart = !membership.is_null() && !directory_.are_card_restarts_suspended();
     for (const std::string& name : card_names) {
       if (!allows_restart) {
         processes_.at(name).restart_time = Clock::now() + kMinCardRestartDelay;
@@ -134,43 +116,12 @@ class Supervisor {
     }
   }
 
-  /// Returns whether the cards may restart with their ids. A new start of the cluster allocates
-  /// those again, so the cards of an earlier start get new ones instead.
-  bool ensure_current_ids(const std::vector<std::string>& card_names,
-                          const nlohmann::json& membership) {
-    std::string phase;
-    try {
-      const nlohmann::json leadership =
-          client_.call_any_controller("/v1/leader", {}, kMemberQueryTimeout);
-      phase = leadership.at("start_phase");
-      std::vector<DaemonConfig> cards = directory_.load_daemon_configs();
-      // Until the start, the log describes other cards with these ids.
-      const bool are_cards_new = phase != "started" && directory_.are_all_ids_provisional();
-      std::erase_if(cards, [&](const DaemonConfig& card) {
-        const std::string name = get_process_name(card);
-        return std::ranges::count(card_names, name) == 0 ||
-               !std::filesystem::exists(directory_.get_pid_path(name)) ||
-               (processes_.at(name).was_removed |= !are_cards_new && has_left(membership, card));
-      });
-      const bool is_later_start =
-          phase == "started" && leadership.at("start_generation") > state_.start_generation;
-      if (!cards.empty() && (phase == "waiting" || is_later_start)) {
-        Launch launch(directory_, state_, kRenumberingTimeoutSeconds);
-        launch.commit();
-        renumber_cards_of_earlier_start(directory_, state_, cards, client_, launch);
-      }
-    } catch (const std::exception& error) {
-      spdlog::error("cannot check the ids of the exited cards: {}", error.what());
-    }
-    return phase == "started";
-  }
-
   /// Returns null while no controller knows the members. No card could join then.
   nlohmann::json query_membership() {
     try {
       nlohmann::json membership =
           client_.call_any_controller("/v1/membership", {}, kMemberQueryTimeout);
-      return membership.at("members").empty() ? nlohmann::json() : membership;
+      return membership.at("ring_version") == 0 ? nlohmann::json() : membership;
     } catch (const HttpError&) {
       return {};
     }
@@ -238,17 +189,8 @@ void run_supervisor(const ClusterDirectory& directory, const std::string& own_na
   std::ignore = directory.acquire_lock();
   // On its own thread, because it may wait for a controller that needs a restart.
   const std::jthread refresher([&](const std::stop_token& stop_token) {
-    std::uint64_t checked_generation = 0;
     while (own_name == kSupervisorProcessName && !stop_token.stop_requested()) {
       refresh_client_config(directory);
-      try {
-        const HostState state = directory.load_host_state();
-        checked_generation =
-            renumber_controller_of_earlier_start(directory, state, checked_generation);
-        poll_start_conflict(directory, directory.load_host_state());
-      } catch (const std::exception& error) {
-        spdlog::error("cannot rejoin the running cluster: {}", error.what());
-      }
       std::this_thread::sleep_for(kScanInterval);
     }
   });

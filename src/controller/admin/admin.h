@@ -145,6 +145,8 @@ struct ClusterStatus {
   std::vector<NodeAddress> missing_controllers;
   /// The hosts whose service cards belong to another cluster, and seek this controller.
   std::set<std::string> foreign_hosts;
+  /// See StartStatus::wait_reason.
+  std::string start_wait_reason;
   /// Some service cards are long silent, but the leader has not failed them over.
   bool has_withheld_failover = false;
   /// See ChunkKeeper::has_lost_chunks().

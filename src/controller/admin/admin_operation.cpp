@@ -427,15 +427,7 @@ class AllocateCardIdsOperation : public OperationBase<AllocateCardIdsCommand> {
     // An earlier append may still take effect, so the range changes only once the log has taken it.
     if (first_id_ <= state_.get_highest_card_id()) {
       first_id_ =
-          std::max(state_.get_highest_card_id(), context_.peers.get_highest_reserved_card_id()) + 1;
-      for (const PeerRecord* joiner : context_.peers.list_joiners(now)) {
-        first_id_ = std::max(first_id_, joiner->join_request->card_id + 1);
-      }
-    }
-    if (first_id_ + command_.count > kFirstEmbeddedCardId) {
-      throw std::invalid_argument(
-          fmt::format("count={} ids from first_id={} would exceed the highest card id, {}",
-                      command_.count, first_id_, kFirstEmbeddedCardId - 1));
+          find_unused_card_ids(context_.config, state_, context_.peers, command_.count, now);
     }
     builder.reserve_card_ids(first_id_ + command_.count - 1);
     return true;

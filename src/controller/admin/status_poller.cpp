@@ -159,7 +159,7 @@ ClusterStatus StatusPoller::make_status(TimePoint now) const {
     status.has_withheld_failover = count_reachable_service_cards(known_members.get_members()) <
                                    count_reachable_service_cards(state.get_members());
     status.missing_controllers = list_missing_controllers(context_);
-    status.foreign_hosts = context_.start_guard.list_foreign_hosts(now);
+    status.foreign_hosts = context_.second_cluster_detector.list_foreign_hosts(now);
     status.lost_partition_count = state.get_lost_partition_count();
     status.moving_partition_count = context_.rebalancer.get_moving_partition_count();
     status.rebalance_partition_count = context_.rebalancer.get_progress().total_partition_count;
@@ -173,6 +173,8 @@ ClusterStatus StatusPoller::make_status(TimePoint now) const {
     for (const Member& member : known_members.get_all_members()) {
       members[member.card_id] = member;
     }
+  } else {
+    status.start_wait_reason = context_.start_guard.get_status(now).wait_reason;
   }
   members.try_emplace(context_.config.member.card_id, make_member(context_.config.member));
   for (const PeerRecord* joiner : context_.peers.list_joiners(now)) {

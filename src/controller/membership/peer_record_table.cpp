@@ -106,7 +106,6 @@ void PeerRecordTable::record_heartbeat(NodeId sender, const proto::Heartbeat& he
   record.observed_version = heartbeat.observed_version();
   record.has_policy_sets = heartbeat.has_policy_sets();
   record.is_restart = heartbeat.is_restart();
-  record_reserved_card_id(heartbeat.highest_reserved_card_id());
   record.join_request.reset();
   if (heartbeat.has_join_request() && state_.find_member(sender) == nullptr &&
       !last_listed_versions_.contains(sender)) {
@@ -116,10 +115,6 @@ void PeerRecordTable::record_heartbeat(NodeId sender, const proto::Heartbeat& he
       record.min_start_settings[setting.name()] = setting.value();
     }
   }
-}
-
-void PeerRecordTable::record_reserved_card_id(CardId card_id) {
-  highest_reserved_card_id_ = std::max(highest_reserved_card_id_, card_id);
 }
 
 void PeerRecordTable::record_exit(NodeId node) {

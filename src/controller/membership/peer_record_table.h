@@ -71,10 +71,7 @@ class PeerRecordTable {
   std::uint64_t count_connections() const;
   /// The records that cards have copied while this controller heard their heartbeats.
   std::uint64_t get_copied_record_count() const { return copied_record_count_; }
-  /// The highest id that a controller is known to have allocated before the cluster started.
-  CardId get_highest_reserved_card_id() const { return highest_reserved_card_id_; }
 
-  void record_reserved_card_id(CardId card_id);
   /// Throws LogError if `message` has an invalid join request.
   void record_message(NodeId sender, const proto::ControlMessage& message, TimePoint now);
   void record_exit(NodeId node);
@@ -93,7 +90,6 @@ class PeerRecordTable {
   std::map<NodeId, RingVersion> last_listed_versions_;
   PeerRecord empty_record_;
   std::uint64_t copied_record_count_ = 0;
-  CardId highest_reserved_card_id_ = 0;
 };
 
 }  // namespace flowring

@@ -38,6 +38,9 @@ class FakeController : public FakeNode, private Controller::Listener {
   void set_store_reachable(bool is_reachable) { is_store_reachable_ = is_reachable; }
   void set_plan_duration(Duration duration) { plan_duration_ = duration; }
 
+  void record_exit_statement(const ExitStatement& statement) {
+    controller_.record_exit_statement(statement);
+  }
   AdminCommandId submit_command(AdminCommand command);
   /// Returns nullptr while the command is unfinished.
   const AdminResult* find_result(AdminCommandId id) const;
