@@ -12,10 +12,11 @@ from pathlib import Path
 import pytest
 
 from cluster import Cluster, is_process_running, wait_until
-from known_issue import check_promise, mark_known_issue
 from test_host_restarts import (
     count_connections, create_connections, start_without_total_card_count, wait_until_rejoined)
-from unit_hosts import UnitDeployment, finish_commands, start_units
+from unit_hosts import (
+    UnitDeployment, finish_commands, list_identities, start_units, wait_for_background_reason,
+    wait_for_reason)
 
 
 @pytest.fixture(params=["sqlite"])
@@ -37,11 +38,8 @@ def cut_all_power(deployment):
 
 
 @pytest.mark.parametrize("hook, first_index, protocols, resets_tcp", [
-    ("input", 1, "tcp, udp", False),
     ("output", 0, "udp", False),
-    ("input", 1, "udp", False),
-    pytest.param("input", 1, "tcp, udp", True, marks=mark_known_issue(
-        "such a host answers exactly like one whose cards have exited")),
+    ("input", 1, "tcp, udp", True),
 ])
 def test_firewall_rejection_is_no_exit(deployment, hook, first_index, protocols, resets_tcp):
     start_without_total_card_count(deployment)
@@ -57,12 +55,29 @@ def test_firewall_rejection_is_no_exit(deployment, hook, first_index, protocols,
         for host in firewall_hosts:
             faults.enter_context(host.reject_packets(hook, match, resets_tcp))
         command = first_host.start_unit()
-        time.sleep(8)  # The listening time, and several rounds of probes.
-        is_waiting = command.poll() is None
-    finish_commands([command])
+        finish_commands([command])
+        wait_for_background_reason(first_host, "host2, host3 may still hold connections")
     wait_until_rejoined(deployment)
     assert count_connections(first_host) == 5
-    check_promise(is_waiting, "up started a second table while the firewall was active")
+
+
+@pytest.mark.parametrize("deployment", ["sqlite", "etcd"], indirect=True)
+def test_hosts_start_one_after_another_after_a_full_stop(deployment):
+    first_host, second_host, third_host = deployment.hosts
+    start_units(deployment.hosts)
+    identities = list_identities(first_host)
+    for host in deployment.hosts:
+        host.run("down", "--no-wait")
+    for host in (first_host, second_host):
+        command = host.start_unit("--no-restart")
+        output, errors = command.communicate()
+        assert command.returncode == 0, errors
+        assert "`join`" in errors or "`flowring join`" in errors
+        assert output.startswith("waiting to start 2 service cards") and "connections" not in output
+    assert "cards of host3 may still hold connections" in first_host.run_failing("status")
+    start_units([third_host])
+    wait_until(lambda: list_identities(first_host) == identities)
+    wait_until(lambda: not any("starter" in host.get_pids() for host in deployment.hosts))
 
 
 def test_repeated_up_allocates_no_id_of_a_waiting_host(deployment):
@@ -102,27 +117,26 @@ def test_cluster_starts_with_relays_on_the_ports_of_old_cards(deployment):
 
 
 @pytest.mark.parametrize("needs_all_hosts", [False, True])
-def test_crashed_cards_get_new_ids_in_a_new_start(deployment, needs_all_hosts):
+def test_crashed_cards_keep_their_ids_in_a_new_start(deployment, needs_all_hosts):
     first_host, second_host, third_host = deployment.hosts
     first_host.service_card_count = 3
     first_host.start_arguments.remove("--total-service-cards=6")
     for host in deployment.hosts:
         start_units([host])
     cut_all_power(deployment)
-    # The third host now gets the ids that the second had.
+    names = set(second_host.get_pids())
     if needs_all_hosts:
         commands = [first_host.start_unit("--total-service-cards=7")]
         finish_commands([third_host.start_unit("--no-wait")])
     else:
-        commands = []
-        start_units([first_host])
-        start_units([third_host])
+        commands = [first_host.start_unit(), third_host.start_unit()]
     second_host.run("restart", "--crashed")
     finish_commands(commands)
-    assert count_cards_by_host(deployment) == [4, 3, 3]
+    wait_until(lambda: count_cards_by_host(deployment) == [4, 3, 3])
+    assert set(second_host.get_pids()) == names
 
 
-def test_supervisor_gives_new_ids_after_an_interrupted_restart(deployment):
+def test_supervisor_finishes_an_interrupted_restart(deployment):
     first_host, second_host, third_host = deployment.hosts
     up_command = first_host.start_unit()
     finish_commands([second_host.start_unit("--no-wait")])
@@ -145,7 +159,6 @@ def test_restart_of_crashed_cards_runs_beside_up_and_join(deployment):
     cut_all_power(deployment)
     finish_commands([first_host.start_unit(), second_host.start("restart", "--crashed"),
                      third_host.start_unit()])
-    assert "restarted service-card" not in second_host.read_logs("supervisor")  # With an old id.
     wait_until_rejoined(deployment)
     assert count_cards_by_host(deployment) == [4, 4, 4]
 
@@ -217,10 +230,8 @@ def test_host_that_was_failed_over_does_not_replace_a_new_start(deployment):
         first_host.run("settings", "set", "unconfirmed_quota_percent=21")
         second_host.run("down", "--no-wait")
         first_host.run("down", "--no-wait")
-        start_units([first_host])
-    wait_until(lambda: "no longer a member" in third_host.read_logs("service-card")
-               or list(first_host.directory.glob("abandoned-store-*")))
-    assert not list(first_host.directory.glob("abandoned-store-*"))
+        start_units([first_host, second_host])
+    wait_until(lambda: "no longer a member" in third_host.read_logs("service-card"))
     assert first_host.run_json("settings", "show")["unconfirmed_quota_percent"] == 21
 
 
@@ -238,62 +249,6 @@ def test_crashed_card_keeps_its_id_while_its_cluster_runs(deployment):
     finish_commands([command])
     assert host.get_pids().items() >= pids.items()
     wait_until(lambda: count_cards_by_host(deployment) == [4, 4, 4])
-
-
-@contextlib.contextmanager
-def imitate_exits(deployment, firewall_hosts):
-    """Makes the running cards of `firewall_hosts` look to the first host like exited ones."""
-    with contextlib.ExitStack() as faults:
-        faults.enter_context(deployment.network.drop_packets(
-            [f"iifname eth0 ip saddr {host.ip_address} ip daddr 192.0.2.1 ip protocol udp"
-             for host in firewall_hosts]))
-        for host in firewall_hosts:
-            faults.enter_context(host.reject_packets("input", "ip saddr 192.0.2.1", True))
-        yield
-
-
-def has_card_exited(hosts):
-    return any("no longer a member" in host.read_logs("service-card") for host in hosts)
-
-
-@pytest.mark.parametrize("repeats_up", [False, True])
-def test_old_table_survives_a_controller_restart_behind_a_rejecting_firewall(
-        deployment, repeats_up):
-    start_without_total_card_count(deployment)
-    first_host, *other_hosts = deployment.hosts
-    create_connections(first_host, range(1000, 1020))
-    first_host.cut_power()
-    with imitate_exits(deployment, other_hosts):
-        start_units([first_host])
-        if repeats_up:
-            first_host.run("down")
-            start_units([first_host])
-        first_host.run("card", "restart", first_host.get_leader()["id"])
-    wait_until(lambda: has_card_exited(other_hosts)
-               or list(first_host.directory.glob("abandoned-store-*")))
-    assert not has_card_exited(other_hosts)
-    wait_until_rejoined(deployment)
-    assert count_connections(first_host) == 20
-
-
-def test_old_table_survives_a_second_cluster_of_several_hosts(deployment):
-    start_without_total_card_count(deployment)
-    first_host, *other_hosts = deployment.hosts
-    new_host = deployment.create_host("host4")
-    create_connections(first_host, range(1000, 1020))
-    first_host.cut_power()
-    with imitate_exits(deployment, other_hosts):
-        start_units([first_host])
-        start_units([new_host])
-    wait_until(lambda: has_card_exited(other_hosts) or {"host2", "host3"} == {
-        problem["labels"]["host"] for problem in first_host.get_status()["health"]["problems"]
-        if problem["kind"] == "second_cluster"})
-    assert not has_card_exited(other_hosts)
-    new_host.run("down")
-    first_host.run("down")
-    start_units([first_host])
-    wait_until_rejoined(deployment)
-    assert count_connections(first_host) == 20
 
 
 @pytest.mark.parametrize("deployment", ["sqlite", "etcd"], indirect=True)
@@ -316,12 +271,8 @@ def test_repeated_up_with_more_cards_takes_no_id_of_a_waiting_host(deployment):
 def test_supervisor_finishes_a_killed_restart_after_the_new_start(deployment):
     first_host, second_host, third_host = deployment.hosts
     start_without_total_card_count(deployment)
-    # The third host will get the ids that the second had.
-    if "service-card-6" in third_host.get_pids():
-        second_host, third_host = third_host, second_host
     cut_all_power(deployment)
-    start_units([first_host])
-    start_units([third_host])
+    start_units([first_host, third_host])
     with deployment.isolate_host(second_host):
         command = second_host.start("restart", "--crashed")
         assert any("supervisor-guard" in line for line in command.stderr)  # After the supervisor.
@@ -331,10 +282,9 @@ def test_supervisor_finishes_a_killed_restart_after_the_new_start(deployment):
 
 
 @pytest.mark.parametrize("is_removed", [False, True])
-def test_supervisor_renumbers_only_the_unremoved_cards_of_an_earlier_start(deployment, is_removed):
+def test_supervisor_restarts_only_the_unremoved_cards_of_an_earlier_start(deployment, is_removed):
     start_without_total_card_count(deployment)
     first_host, *other_hosts = deployment.hosts
-    # The other host will get the ids that the cut-off one has.
     other_host, cut_host = sorted(other_hosts, key=lambda host: "service-card-6" in host.get_pids())
     if is_removed:
         first_host.run("card", "remove", "--host", cut_host.name)
@@ -343,26 +293,10 @@ def test_supervisor_renumbers_only_the_unremoved_cards_of_an_earlier_start(deplo
         wait_until(lambda: sum(count_cards_by_host(deployment)) == 8)
         other_host.run("down", "--no-wait")
         first_host.run("down", "--no-wait")
-        start_units([first_host])
-        start_units([other_host])
+        start_units([first_host, other_host])
     if is_removed:
         time.sleep(10)
     wait_until(lambda: sum(count_cards_by_host(deployment)) == (8 if is_removed else 12))
-
-
-def test_store_changes_only_after_a_full_stop(deployment):
-    start_without_total_card_count(deployment)
-    first_host = deployment.hosts[0]
-    create_connections(first_host, [1000])
-    first_host.run("down")
-    command = first_host.start_unit("--metadata-store=etcd")
-    assert "still running" in command.communicate()[1]
-    assert command.returncode == 1
-    start_units([first_host])
-    assert count_connections(first_host) == 1
-    for host in deployment.hosts:
-        host.run("down", "--no-wait")
-    finish_commands([first_host.start_unit("--metadata-store=etcd")])
 
 
 @pytest.mark.parametrize("deployment", ["etcd"], indirect=True)
@@ -372,6 +306,7 @@ def test_peer_gives_up_the_etcd_data_of_another_member_list(deployment):
     cut_all_power(deployment)
     first_host.replace_disk()
     first_host.start_arguments[-1] = "--controller-peers=192.0.2.2,192.0.2.4"
+    first_host.run_init(first_host.start_arguments[-1])
     start_units([first_host, second_host, deployment.create_host("host4")])
     assert len(list(second_host.directory.glob("abandoned-store-*/etcd-2"))) == 1
     wait_until(lambda: first_host.get_status()["health"]["state"] == "healthy")
@@ -423,36 +358,6 @@ def test_added_card_takes_no_port_of_a_crashed_etcd_member(deployment):
     host.run("restart", "--crashed")
 
 
-@pytest.mark.parametrize("deployment", ["etcd"], indirect=True)
-def test_etcd_store_survives_a_start_with_sqlite_and_a_repeated_up(deployment):
-    first_host, second_host, third_host = deployment.hosts
-    start_units(deployment.hosts)
-    first_host.run("settings", "set", "unconfirmed_quota_percent=21")
-    cut_all_power(deployment)
-    peer_option = first_host.start_arguments.pop()
-    finish_commands([first_host.start_unit("--metadata-store=sqlite"),
-                     second_host.start_unit(), third_host.start_unit()])
-    cut_all_power(deployment)
-    finish_commands([first_host.start_unit(peer_option, "--no-wait"),
-                     second_host.start_unit("--no-wait")])
-    first_host.cut_power()
-    finish_commands([first_host.start_unit(peer_option, "--no-wait")])
-    start_units([third_host])
-    assert third_host.run_json("settings", "show")["unconfirmed_quota_percent"] == 21
-    assert not list(second_host.directory.glob("abandoned-store-*"))
-
-
-@pytest.mark.parametrize("deployment", ["etcd"], indirect=True)
-def test_store_does_not_change_beside_running_peers(deployment):
-    host = deployment.hosts[0]
-    host.start_arguments.insert(1, "--transport=udp")
-    start_units(deployment.hosts)
-    host.run("down")
-    host.start_arguments.pop()
-    time.sleep(3)  # The others elect a leader.
-    assert "still running" in host.start_unit("--metadata-store=sqlite").communicate()[1]
-
-
 def test_removed_cards_stay_stopped_after_a_new_start_and_a_supervisor_crash(deployment):
     start_without_total_card_count(deployment)
     first_host, *other_hosts = deployment.hosts
@@ -462,8 +367,7 @@ def test_removed_cards_stay_stopped_after_a_new_start_and_a_supervisor_crash(dep
     with deployment.isolate_host(old_host):
         other_host.run("down", "--no-wait")
         first_host.run("down", "--no-wait")
-        start_units([first_host])
-        start_units([other_host])
+        start_units([first_host, other_host])
     os.kill(old_host.get_pids()["supervisor"], signal.SIGKILL)
     time.sleep(8)
     assert sum(count_cards_by_host(deployment)) == 8
@@ -480,8 +384,7 @@ def test_cards_that_were_removed_during_a_cut_stay_stopped_after_a_new_start(dep
         first_host.run("card", "remove", "--force", "--host", cut_host.name)
         other_host.run("down", "--no-wait")
         first_host.run("down", "--no-wait")
-        start_units([first_host])
-        start_units([other_host])
+        start_units([first_host, other_host])
     pid = cut_host.get_pids()["service-card-6"]
     wait_until(lambda: not is_process_running(pid))
     time.sleep(5)  # The supervisor examines a card a second after its exit.
@@ -490,7 +393,7 @@ def test_cards_that_were_removed_during_a_cut_stay_stopped_after_a_new_start(dep
 
 @pytest.mark.parametrize("fault", ["cut", "power_loss"])
 @pytest.mark.parametrize("deployment", ["etcd"], indirect=True)
-def test_returning_peer_gets_the_controller_id_of_the_new_start(deployment, fault):
+def test_returning_peer_keeps_its_controller_id_in_a_new_start(deployment, fault):
     start_without_total_card_count(deployment)
     first_host, second_host, third_host = deployment.hosts
     with deployment.isolate_host(third_host):
@@ -499,7 +402,7 @@ def test_returning_peer_gets_the_controller_id_of_the_new_start(deployment, faul
             third_host.cut_power()
         first_host.run("down", "--no-wait")
         second_host.run("down", "--no-wait")
-        first_host.service_card_count += 2  # Its controller gets the third host's id.
+        first_host.service_card_count += 2  # In a new cluster, that would shift the ids.
         start_units([first_host, second_host])
     if fault == "power_loss":
         third_host.run("restart", "--crashed")
@@ -508,7 +411,7 @@ def test_returning_peer_gets_the_controller_id_of_the_new_start(deployment, faul
         return [(member["id"], member["host"], member["state"])
                 for member in second_host.get_status()["controllers"]]
 
-    controllers = [(7 + index, host.name, "active") for index, host in enumerate(deployment.hosts)]
+    controllers = [(5 + index, host.name, "active") for index, host in enumerate(deployment.hosts)]
     wait_until(lambda: list_controllers() == controllers, timeout_s=30)
     wait_until_rejoined(deployment)
     first_host.cut_power()
@@ -530,21 +433,20 @@ def test_peers_do_not_start_with_another_port(deployment):
 
 
 @pytest.mark.parametrize("is_on_first_host", [False, True])
-def test_forced_removal_before_a_start_spares_daemons_with_reused_ids(deployment, is_on_first_host):
+def test_any_waiting_host_can_remove_a_lost_one_by_force(deployment, is_on_first_host):
     first_host, lost_host, third_host = deployment.hosts
     first_host.service_card_count = 3
     first_host.start_arguments.remove("--total-service-cards=6")
     for host in deployment.hosts:
         start_units([host])
     cut_all_power(deployment)
-    # The host that runs the removal gets ids that the lost host had.
     first_host.service_card_count += 2 if is_on_first_host else 0
     host = first_host if is_on_first_host else third_host
     with deployment.isolate_host(lost_host):
         commands = [first_host.start_unit(), third_host.start_unit()]
-        wait_until(lambda: all("interface-card-" in " ".join(
-            name for name, pid in other.get_pids().items() if is_process_running(pid))
-            and (other.directory / "client.toml").exists() for other in (first_host, third_host)))
+        for command in commands:
+            wait_for_reason(command, "cards of host2 may")
         host.run("card", "remove", "--force", "--host", lost_host.name)
         finish_commands(commands)
-        assert count_cards_by_host(deployment) == [first_host.service_card_count + 1, 0, 3]
+        wait_until(lambda: count_cards_by_host(deployment) == [
+            first_host.service_card_count + 1, 0, 3])

@@ -1,18 +1,13 @@
 """The original `up` or `join`, run again as flowring.service does at every boot."""
 
 import contextlib
-import fcntl
 import json
-import os
 import shutil
-import time
-from pathlib import Path
 
 import pytest
 
-from cluster import finish_traffic, wait_for_steering, wait_until
+from cluster import finish_traffic, wait_until
 from fault_scenario import STORES
-from known_issue import check_promise, mark_known_issue
 from unit_hosts import UnitDeployment, finish_commands, list_identities, start_units
 
 
@@ -157,7 +152,6 @@ def test_silence_starts_no_new_table(deployment):
 def test_cluster_starts_without_a_host_that_is_removed_by_force(deployment):
     first_host, *other_hosts = deployment.hosts
     start_units(deployment.hosts)
-    # The returning host will be offered the ids that the lost one had.
     last_name = first_host.get_status()["service_cards"][-1]["host"]
     lost_host, returning_host = sorted(other_hosts, key=lambda host: host.name == last_name)
     for host in (first_host, returning_host, lost_host):
@@ -171,27 +165,6 @@ def test_cluster_starts_without_a_host_that_is_removed_by_force(deployment):
         finish_commands(commands)
         assert first_host.run_json("settings", "show")["unconfirmed_quota_percent"] == 21
         assert len(first_host.wait_until_balanced()["service_cards"]) == 4
-
-
-@pytest.mark.parametrize("deployment", ["sqlite"], indirect=True)
-def test_first_host_starts_alone_once_the_other_cards_have_exited(deployment):
-    start_without_total_card_count(deployment)
-    for host in deployment.hosts:
-        host.run("down", "--no-wait")
-    start_units(deployment.hosts[:1])
-    assert {member["host"] for member in deployment.hosts[0].get_members()} == {"host1"}
-
-
-@contextlib.contextmanager
-def start_second_cluster(deployment, backup_directory=None):
-    """Yields while the first host is cut off, and has started a cluster on a new disk."""
-    host = deployment.hosts[0]
-    host.cut_power()
-    host.replace_disk(backup_directory)
-    with deployment.isolate_host(host):
-        start_units([host])
-        assert {member["host"] for member in host.get_members()} == {"host1"}
-        yield
 
 
 def wait_until_rejoined(deployment):
@@ -216,41 +189,6 @@ def create_connections(host, ports):
 
 def count_connections(host):
     return len(host.run("conntrack", "-L").stdout.splitlines())
-
-
-@pytest.mark.parametrize("deployment", ["sqlite"], indirect=True)
-@pytest.mark.parametrize("store, service_card_count", [("sqlite", 3), ("sqlite", 4), ("etcd", 3)])
-def test_isolated_host_with_an_empty_disk_rejoins(deployment, store, service_card_count):
-    host = deployment.hosts[0]
-    host.start_arguments.append(f"--metadata-store={store}")
-    start_without_total_card_count(deployment)
-    host.run("settings", "set", "unconfirmed_quota_percent=21")
-    create_connections(host, range(1000, 1020))
-    host.service_card_count = service_card_count
-    with start_second_cluster(deployment):
-        pass
-    wait_until_rejoined(deployment)
-    assert count_connections(host) == 20
-    assert host.run_json("settings", "show")["unconfirmed_quota_percent"] == 21
-
-
-@pytest.mark.parametrize("deployment", ["sqlite"], indirect=True)
-def test_second_cluster_with_connections_is_reported_and_rejoins_on_request(deployment, tmp_path):
-    start_without_total_card_count(deployment)
-    host = deployment.hosts[0]
-    create_connections(host, range(1000, 1020))
-    with start_second_cluster(deployment):
-        create_connections(host, [2000])
-    wait_until(lambda: {"host2", "host3"} == {
-        problem["labels"]["host"] for problem in host.get_status()["health"]["problems"]
-        if problem["kind"] == "second_cluster"})
-    time.sleep(3)  # The supervisor polls every second.
-    (tmp_path / "listing").write_text(host.run("conntrack", "-L").stdout)
-    host.run("down")
-    start_units([host])
-    wait_until_rejoined(deployment)
-    host.run("conntrack", "--load-file", tmp_path / "listing")
-    assert count_connections(host) == 21
 
 
 @pytest.mark.parametrize("deployment", ["sqlite"], indirect=True)
@@ -297,7 +235,6 @@ def test_first_host_rejoins_late_with_another_card_count(deployment, arguments):
 def test_hosts_that_joined_meanwhile_rejoin_late(deployment):
     first_host, *other_hosts = deployment.hosts
     start_without_total_card_count(deployment)
-    # The returning host is offered the ids of the one that keeps running.
     last_name = first_host.get_status()["service_cards"][-1]["host"]
     running_host, returning_host = sorted(other_hosts, key=lambda host: host.name == last_name)
     first_host.cut_power()
@@ -310,85 +247,6 @@ def test_hosts_that_joined_meanwhile_rejoin_late(deployment):
     assert {card["state"] for card in first_host.wait_until_balanced()["service_cards"]} == {
         "active"}
     assert len(first_host.get_status()["service_cards"]) == 9
-
-
-def back_up_single_host(host, backup_directory):
-    host.service_card_count = 3
-    original_arguments, host.start_arguments = host.start_arguments, ["up", "--capacity=200k"]
-    start_units([host])
-    host.run("down")
-    shutil.copytree(host.directory, backup_directory)
-    host.start_arguments = original_arguments
-
-
-@pytest.mark.parametrize("deployment", ["sqlite"], indirect=True)
-def test_isolated_host_with_a_disk_that_lists_no_other_host_rejoins(deployment, tmp_path):
-    host = deployment.hosts[0]
-    back_up_single_host(host, tmp_path / "backup")
-    start_without_total_card_count(deployment)
-    create_connections(host, range(1000, 1020))
-    with start_second_cluster(deployment, tmp_path / "backup"):
-        pass
-    wait_until_rejoined(deployment)
-    assert count_connections(host) == 20
-
-
-@pytest.mark.parametrize("deployment", ["sqlite"], indirect=True)
-@pytest.mark.parametrize("has_old_disk", [False, True])
-def test_embedded_client_does_not_restore_the_second_cluster(deployment, tmp_path, has_old_disk):
-    host = deployment.hosts[0]
-    backup_directory = tmp_path / "backup" if has_old_disk else None
-    if has_old_disk:
-        back_up_single_host(host, backup_directory)
-    start_without_total_card_count(deployment)
-    create_connections(host, range(1000, 1020))
-    ring_version = host.get_status()["ring_version"]
-    with start_second_cluster(deployment, backup_directory):
-        host.start_traffic(1000, "1k", "1k", ["--embedded", "--workers=1"])
-        wait_for_steering(host)
-        # Within one log, the longer history would win.
-        for index in range(ring_version if has_old_disk else 0):
-            host.run("settings", "set", f"unconfirmed_quota_percent={20 + index % 2}")
-    host.run("down")
-    start_units([host])
-    wait_until_rejoined(deployment)
-    listing = host.run("conntrack", "-L", "-s", "100.64.0.1", "-d", "198.51.100.1").stdout
-    assert len(listing.splitlines()) == 20
-    assert len(list(host.directory.glob("abandoned-store-*"))) == 1
-    wait_for_steering(host)
-
-
-@pytest.mark.parametrize("deployment", ["sqlite"], indirect=True)
-def test_connection_that_is_saved_after_the_decision_keeps_the_second_cluster(deployment):
-    start_without_total_card_count(deployment)
-    host = deployment.hosts[0]
-    with contextlib.ExitStack() as cleanup:
-        with start_second_cluster(deployment):
-            lock = os.open(host.directory, os.O_RDONLY)
-            cleanup.callback(os.close, lock)
-            fcntl.flock(lock, fcntl.LOCK_EX)
-        pids = host.get_pids()
-        waiter = f"-> FLOCK  ADVISORY  WRITE {pids['supervisor']} "
-        wait_until(lambda: waiter in Path("/proc/locks").read_text())
-        create_connections(host, [2000])
-    wait_until(lambda: host.get_pids()["interface-card-4"] != pids["interface-card-4"])
-    wait_until(lambda: "sport=2000" in host.run("conntrack", "-L", check=False).stdout)
-    assert not list(host.directory.glob("abandoned-store-*"))
-
-
-@mark_known_issue("without a disk or a network, up cannot tell a restart from a first start")
-@pytest.mark.parametrize("deployment", ["sqlite"], indirect=True)
-def test_isolated_host_with_an_empty_disk_serves_no_empty_table(deployment):
-    start_without_total_card_count(deployment)
-    host = deployment.hosts[0]
-    create_connections(host, [1000])
-    host.cut_power()
-    host.replace_disk()
-    with deployment.isolate_host(host):
-        command = host.start_unit()
-        command.communicate()
-        check_promise(command.returncode != 0 or count_connections(host) == 1,
-                      "the host serves a table without the saved connection")
 
 
 @pytest.mark.parametrize("deployment", ["sqlite"], indirect=True)

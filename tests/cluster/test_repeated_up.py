@@ -2,14 +2,12 @@
 
 import contextlib
 import os
-import shutil
+import re
 import signal
-import time
 
 import pytest
 
 from cluster import is_process_running, wait_until
-from known_issue import check_promise, mark_known_issue
 from unit_hosts import UnitDeployment, finish_commands, start_units
 
 
@@ -19,21 +17,40 @@ def deployment(request, tmp_path):
         yield UnitDeployment(tmp_path, cleanup, request.param)
 
 
-def check_refusal(command, option):
-    assert f"is waiting with the {option}" in command.communicate()[1]
-    assert command.returncode == 1
+def list_record_limits(host):
+    return {card["record_limit"] for card in host.get_status()["service_cards"]}
 
 
-def test_waiting_host_does_not_keep_a_lower_capacity(deployment):
-    first_host, second_host, _ = deployment.hosts
+@pytest.mark.parametrize("is_cut_off", [False, True])
+def test_waiting_host_does_not_keep_a_lower_capacity(deployment, is_cut_off):
+    first_host, second_host, third_host = deployment.hosts
     finish_commands([first_host.start_unit("--no-wait")])
     finish_commands([second_host.start_unit("--no-wait")])
     first_host.run("down", "--no-wait")
     first_host.start_arguments[1] = "--capacity=400k"
-    check_refusal(first_host.start_unit("--no-wait"), "--capacity")
-    second_host.run("down", "--no-wait")
+    third_host.service_card_count = 4 if is_cut_off else 2
+    with deployment.isolate_host(second_host) if is_cut_off else contextlib.nullcontext():
+        start_units([first_host, third_host])
+    wait_until(lambda: sum(card["host"] == "host2" and card["state"] == "active"
+                           for card in first_host.get_members()) == 3)
+    assert len(list_record_limits(first_host)) == 1
+
+
+@pytest.mark.parametrize("arguments", [[], ["--no-wait"]])
+def test_rejoining_host_reports_what_it_did_not_apply(deployment, arguments):
+    first_host, second_host, _ = deployment.hosts
     start_units(deployment.hosts)
-    assert len({card["record_limit"] for card in first_host.get_status()["service_cards"]}) == 1
+    record_limits = list_record_limits(first_host)
+    first_host.run("down")
+    first_host.start_arguments[1] = "--capacity=1M"
+    output, errors = first_host.start_unit(*arguments).communicate()
+    assert 200_000 <= int(re.search(r"for (\d+) connections", output)[1]) < 200_010
+    assert "--capacity=1000000 was not applied" in errors
+    assert "--set were not applied" in errors
+    wait_until(lambda: {member["state"] for member in first_host.get_members()} == {"active"})
+    assert list_record_limits(first_host) == record_limits
+    second_host.cut_power()
+    assert "not --weight=2" in second_host.start_unit("--weight=2", *arguments).communicate()[1]
 
 
 def leave_peers_waiting(deployment):
@@ -44,12 +61,7 @@ def leave_peers_waiting(deployment):
     first_host.run("down", "--no-wait")
     first_host.service_card_count = 2
     first_host.start_arguments[-1] = "--metadata-store=sqlite"
-
-
-@pytest.mark.parametrize("deployment", ["etcd"], indirect=True)
-def test_sqlite_does_not_start_beside_waiting_peers(deployment):
-    leave_peers_waiting(deployment)
-    check_refusal(deployment.hosts[0].start_unit("--no-wait"), "metadata store")
+    first_host.run_init("--metadata-store=sqlite")
 
 
 @pytest.mark.parametrize("deployment", ["etcd"], indirect=True)
@@ -64,40 +76,6 @@ def test_peers_that_missed_a_start_with_sqlite_stop_their_controllers(deployment
     wait_until(lambda: first_host.get_status()["health"]["state"] == "healthy")
     status = peers[0].wait_until_balanced()
     assert (len(status["controllers"]), len(status["service_cards"])) == (1, 6)
-
-
-def run_up_without_peers_on_an_empty_disk(deployment):
-    """Returns the command, which runs on the first host while its controller peers serve."""
-    first_host, peer, _ = deployment.hosts
-    start_units(deployment.hosts)
-    first_host.cut_power()
-    wait_until(lambda: any(controller["leader"] and controller["host"] != first_host.name
-                           for controller in peer.get_status()["controllers"]))
-    first_host.replace_disk()
-    first_host.start_arguments = ["up", "--capacity=200k"]
-    first_host.service_card_count = 3
-    return first_host.start_unit()
-
-
-@mark_known_issue("the host has no record of its peers, and does not hear them")
-@pytest.mark.parametrize("deployment", ["etcd"], indirect=True)
-def test_up_without_its_controller_peers_starts_no_second_cluster(deployment):
-    command = run_up_without_peers_on_an_empty_disk(deployment)
-    command.communicate()
-    check_promise(command.returncode != 0 or len(deployment.hosts[0].get_members()) > 5,
-                  "the first host serves a table of its own")
-
-
-@pytest.mark.parametrize("deployment", ["etcd"], indirect=True)
-def test_card_that_joins_a_second_cluster_stops_no_live_controller(deployment):
-    first_host, peer, _ = deployment.hosts
-    finish_commands([run_up_without_peers_on_an_empty_disk(deployment)])
-    pids = peer.get_pids()
-    os.kill(pids[min(name for name in pids if name.startswith("service-card"))], signal.SIGKILL)
-    wait_until(lambda: peer.name in {member["host"] for member in first_host.get_members()})
-    time.sleep(3)  # The supervisor compares its host with the leader's members every second.
-    assert {item for item in pids.items() if item[0].startswith(("controller", "etcd"))} <= set(
-        peer.get_pids().items())
 
 
 def test_hosts_are_removed_by_force_one_after_another_before_a_start(deployment):
@@ -115,12 +93,8 @@ def test_hosts_are_removed_by_force_one_after_another_before_a_start(deployment)
 
 
 @pytest.mark.parametrize("is_supervised", [False, True])
-def test_waiting_card_with_the_id_of_a_removed_one_restarts(deployment, is_supervised):
+def test_waiting_card_restarts(deployment, is_supervised):
     first_host, *other_hosts = deployment.hosts
-    start_units(deployment.hosts)
-    first_host.run("card", "remove", 2)
-    for host in deployment.hosts:
-        host.run("down", "--no-wait")
     options = [] if is_supervised else ["--no-restart"]
     finish_commands([first_host.start_unit("--no-wait", *options)])
     pid = first_host.get_pids()["service-card-2"]
@@ -144,25 +118,3 @@ def test_replaced_etcd_member_starts_with_an_empty_disk_before_the_quorum(deploy
     commands = [first_host.start_unit(), second_host.start_unit()]
     wait_until(lambda: "controller-5" in second_host.get_pids())
     finish_commands([*reversed(commands), third_host.start_unit()])
-
-
-@mark_known_issue("up compares the store with the directory's, not with the running cluster's")
-def test_disk_from_before_a_store_change_rejoins(deployment, tmp_path):
-    first_host, *other_hosts = deployment.hosts
-    finish_commands([first_host.start_unit("--metadata-store=etcd"),
-                     *(host.start_unit() for host in other_hosts)])
-    for host in deployment.hosts:
-        host.run("down", "--no-wait")
-    shutil.copytree(first_host.directory, tmp_path / "backup")
-    first_host.start_arguments.append("--metadata-store=sqlite")
-    start_units(deployment.hosts)
-    first_host.cut_power()
-    first_host.replace_disk(tmp_path / "backup")
-    command = first_host.start_unit()
-    errors = command.communicate()[1]
-    if command.returncode != 0:
-        assert "move it aside" in errors
-        first_host.replace_disk()
-        start_units([first_host])
-    assert first_host.wait_until_balanced()["lost_partition_count"] == 0
-    check_promise(command.returncode == 0, errors)

@@ -9,7 +9,7 @@ import subprocess
 
 import pytest
 
-from cluster import COMMAND_TIMEOUT_S, Cluster, finish_traffic, is_process_running
+from cluster import COMMAND_TIMEOUT_S, Cluster, finish_traffic, is_process_running, wait_until
 from fault_scenario import SETTINGS, print_logs
 from faults.network import Network
 
@@ -24,10 +24,16 @@ class UnitHost(Cluster):
         self.start_arguments = []
         self.service_card_count = 2
 
+    def get_identity_arguments(self):
+        return (f"--host={self.name}", f"--address={self.ip_address}",
+                f"--key-file={self.directory.parent / 'cluster.key'}")
+
+    def run_init(self, *arguments):
+        return self.run("init", *self.get_identity_arguments(), *arguments)
+
     def start_unit(self, *arguments, timeout_s=90):
         return self.start(
-            *self.start_arguments, f"--host={self.name}", f"--address={self.ip_address}",
-            f"--key-file={self.directory.parent / 'cluster.key'}", "--service-cpus=none",
+            *self.start_arguments, *self.get_identity_arguments(), "--service-cpus=none",
             f"--service-cards={self.service_card_count}", "--interface-cards=1",
             f"--timeout={timeout_s}", *arguments)
 
@@ -68,6 +74,15 @@ def finish_commands(commands):
 
 def start_units(hosts):
     finish_commands([host.start_unit() for host in hosts])
+
+
+def wait_for_reason(command, text):
+    """Returns once the waiting command has printed a reason with `text`."""
+    assert any(line.startswith("waiting: ") and text in line for line in command.stderr)
+
+
+def wait_for_background_reason(host, text):
+    wait_until(lambda: text in host.read_logs("starter"))
 
 
 def list_identities(host):
