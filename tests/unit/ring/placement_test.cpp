@@ -51,7 +51,8 @@ TEST_F(ExampleRingTest, AbsentCardHoldsNothing) {
 }
 
 /// Checks that `down_ids` leaves distinct holders that are up, and keeps every surviving copy,
-/// except a replica that moves to a host without a copy of its partition.
+/// except a replica that moves to a host without a copy of its partition, or off a card that
+/// stays at its limit on held partitions.
 void check_placement(const RingScenario& scenario, const std::vector<CardId>& down_ids) {
   std::set<CardId> up_ids;
   std::map<CardId, std::string> hosts;
@@ -65,6 +66,18 @@ void check_placement(const RingScenario& scenario, const std::vector<CardId>& do
   const Placement placement = compute_placement(scenario.cards, scenario.tokens,
                                                 scenario.options.partition_count, down_ids);
   ASSERT_EQ(placement.partitions.size(), scenario.options.partition_count);
+  const auto is_at_limit = [&](CardId id) {
+    double up_weight = 0;
+    for (const RingCard& card : scenario.cards) {
+      up_weight += up_ids.contains(card.id) ? card.weight : 0;
+    }
+    const double share = std::ranges::find(scenario.cards, id, &RingCard::id)->weight / up_weight;
+    const auto held_count = std::ranges::count_if(placement.partitions, [&](const auto& holders) {
+      return holders.owner == id || holders.replica == id;
+    });
+    return static_cast<double>(held_count) >=
+           kMaxHeldOverload * 2 * share * scenario.options.partition_count;
+  };
   for (PartitionId partition = 0; partition < placement.partitions.size(); ++partition) {
     const auto [owner, replica] = placement.partitions[partition];
     const PartitionPlacement normal = scenario.placement.partitions[partition];
@@ -75,8 +88,8 @@ void check_placement(const RingScenario& scenario, const std::vector<CardId>& do
     if (up_ids.contains(normal.replica) &&
         normal.replica != (owner == normal.owner ? replica : owner)) {
       ASSERT_EQ(owner, normal.owner);
-      ASSERT_NE(hosts[replica], hosts[owner]);
-      ASSERT_NE(hosts[replica], hosts[normal.replica]);
+      ASSERT_TRUE((hosts[replica] != hosts[owner] && hosts[replica] != hosts[normal.replica]) ||
+                  is_at_limit(normal.replica));
     }
   }
 }
