@@ -1,5 +1,7 @@
 # `card add` returned early, or printed another rebalance's figures
 
+The card that was 16% above the mean has since been explained, in [bug-card-above-the-mean.md](bug-card-above-the-mean.md).
+
 **Found by** code review, and a run on 48 loaded cards in which an addition reported 1.38 shares. That run was not repeated.
 
 | Symptom | Cause | Fix | Test in `rebalance_order_test.cpp` |

@@ -238,6 +238,8 @@ std::vector<PlacementRun> compute_placement_runs(std::span<const RingCard> cards
   if (up_cards.size() < all_cards.size() || !has_replicas) {
     SubstituteSelector(up_cards, tokens, runs).replace_down_cards();
     separate_hosts(up_cards, runs);
+    // The last vacancies can belong to the only card with capacity, so full cards took them.
+    limit_held_load(up_cards, runs);
   }
   return runs;
 }

@@ -40,7 +40,7 @@ struct Placement {
 /// Cards in `down_card_ids`, and cards of `tokens` that are absent from `cards`, hold nothing. As
 /// in a repair, the surviving copy of their partitions is the owner, and the new replica is the
 /// next card clockwise that has spare capacity, preferably on another host. Other replicas change
-/// only to separate hosts.
+/// only to keep the limit on held load, or to separate hosts.
 ///
 /// Pure and deterministic. Throws std::invalid_argument for the same inputs as plan_tokens().
 std::vector<PlacementRun> compute_placement_runs(std::span<const RingCard> cards,

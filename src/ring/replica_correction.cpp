@@ -165,7 +165,7 @@ void append_run(PartitionId end, PartitionPlacement cards, std::vector<Placement
 }
 
 void limit_held_load(const CardSet& cards, std::vector<PlacementRun>& runs) {
-  if (has_enough_partitions(cards, runs)) {
+  if (cards.size() > 1 && has_enough_partitions(cards, runs)) {
     ReplicaMover(cards, runs).limit_held_load();
   }
 }

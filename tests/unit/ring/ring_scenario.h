@@ -73,6 +73,17 @@ class RingScenario {
         up_cards, compute_placement(cards, tokens, options.partition_count, {&down_id, 1}));
   }
 
+  /// As measure_failure(), for all cards of `host`. Returns no imbalance if it has every card.
+  Imbalance measure_host_failure(const std::string& host) const {
+    std::vector<RingCard> up_cards;
+    std::vector<CardId> down_ids;
+    for (const RingCard& card : cards) {
+      card.host == host ? down_ids.push_back(card.id) : up_cards.push_back(card);
+    }
+    return measure_imbalance(up_cards,
+                             compute_placement(cards, tokens, options.partition_count, down_ids));
+  }
+
   /// Returns the card whose failure leaves one of its replicas with the most owned partitions per
   /// unit of weight.
   CardId find_worst_failure() const {
