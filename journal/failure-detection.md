@@ -1,5 +1,7 @@
 # Failure detection and controller takeover
 
+The rule for a cut that ends unevenly is in [bug-uneven-cut-fails-over-healthy-hosts.md](bug-uneven-cut-fails-over-healthy-hosts.md), which supersedes the delay after an isolation and the probing on demand.
+
 ## Problem
 
 Verdicts must flow again 25 ms after a crash and 50 ms after a pause, on hosts that stall for up to 22 ms. Heartbeats fast enough for that (every 5 ms) would be 200,000 messages a second from 1,000 cards, and would not reveal a cut between two cards.

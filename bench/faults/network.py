@@ -4,7 +4,7 @@ import json
 import re
 import sys
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
@@ -45,6 +45,21 @@ class Network:
             yield
         finally:
             self._run_nft("delete table ip faults")
+
+    def cut_host_unevenly(self, ip_address: str, is_one_way: bool,
+                          durations_s: Mapping[str, float]) -> None:
+        """Drops what the host sends to each peer address in `durations_s`, and unless `is_one_way`
+        what it receives from that peer. The kernel times each end. Returns after the last one."""
+        peers = ", ".join(f"{peer} timeout {round(1000 * duration_s)}ms"
+                          for peer, duration_s in durations_s.items())
+        directions = [("s", "d")] if is_one_way else [("s", "d"), ("d", "s")]
+        rules = "".join(f"ip {near}addr {ip_address} ip {far}addr @peers drop;"
+                        for near, far in directions)
+        self._switch.run("nft", f"table bridge cut {{ set peers {{ type ipv4_addr; flags timeout; "
+                         f"elements = {{ {peers} }}; }}; chain forward {{ type filter hook forward "
+                         f"priority 0; {rules} }}; }}")
+        time.sleep(max(durations_s.values()))
+        self._switch.run("nft", "delete table bridge cut")
 
     @contextmanager
     def limit_bandwidth(self, ip_address: str, rate: str) -> Iterator[None]:

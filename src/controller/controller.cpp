@@ -149,10 +149,12 @@ class Controller::Implementation {
     }
     // So does a status, which would combine the new members with the old rebalancing progress.
     const TimePoint status_time = defers_decisions ? now : status_poller_.process_timeouts(now);
+    const TimePoint probe_time =
+        failure_detector_ ? failure_detector_->process_timeouts(now) : TimePoint::max();
     // The channel is last, because the others may queue output.
     wake_time_ = std::max(
         now, std::min({decision_time_, store_.process_timeouts(now), process_session_timeouts(now),
-                       replicator_.process_timeouts(now), status_time,
+                       replicator_.process_timeouts(now), status_time, probe_time,
                        chunk_keeper_.process_timeouts(get_chunk_role(), now),
                        chunk_replicator_.process_timeouts(now), channel_.process_timeouts(now)}));
     return wake_time_;

@@ -183,6 +183,14 @@ MUTATIONS = {
         "target, make_verdict(Action::kTimeout, Reason::kUnavailable)", "target, kRedirectReply"),
     "ring_balance": Edit(
         "ring/load_model.cpp", "kPreferredFraction = 0.018", "kPreferredFraction = 0.3"),
+    "own_isolation": Edit(
+        "controller/failure/report_verifier.cpp", "host_monitor_.was_cut_off(self_, now) &&",
+        "false &&"),
+    "links_after_a_cut": Edit(
+        "controller/failure/report_verifier.cpp", "timeouts_.get_recovery_timeout()", "Duration{}"),
+    "backlogs_after_a_cut": Edit(
+        "controller/failure/failure_detector.cpp", "host_monitor_.was_cut_off(sender, now)",
+        "false"),
     "unkeyed_order": Edit(
         "service/datapath/request_executor.cpp", "unkeyed_.may_have_requests(request.id)", "false"),
     "unkeyed_fence": Edit(

@@ -36,6 +36,12 @@ class DetectionTimeouts {
 
   Duration get_heartbeat_timeout() const { return get_settings().heartbeat_timeout + backoff_; }
 
+  /// For this long after a host's isolation, waits that began during it are still reported, and
+  /// links whose retransmissions have backed off still deliver nothing.
+  Duration get_recovery_timeout() const {
+    return std::max(2 * get_settings().suspicion_timeout, get_settings().heartbeat_timeout / 2);
+  }
+
   /// A card repeats a report at least four times per timeout, and after any progress waits a whole
   /// timeout. Two stalls of a peer with one answer between them must not look like one failed link.
   Duration get_report_lifetime() const { return get_settings().suspicion_timeout * 3 / 4; }

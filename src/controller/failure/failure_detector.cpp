@@ -24,7 +24,7 @@ void FailureDetector::handle_message(NodeId sender, const proto::ControlMessage&
   // An application's rate is no measure for a standalone interface card.
   const Member* member = state_.find_member(sender);
   if (member != nullptr && !(member->is_embedded() && message.has_heartbeat())) {
-    slow_card_monitor_.handle_message(sender, message, now);
+    slow_card_monitor_.handle_message(sender, message, host_monitor_.was_cut_off(sender, now), now);
   }
   for (const NodeId node : message.failure_report().overdue_nodes()) {
     handle_overdue_report(sender, node, now);
@@ -54,6 +54,9 @@ void FailureDetector::handle_overdue_report(NodeId reporter, NodeId peer, TimePo
   // A card of the side that serves must be able to return, and to replace `peer`.
   if (!verifier_.is_behind_cut(reporter, peer)) {
     rejoin_policy_.record_overdue_report(reporter, now);
+  }
+  if (!state_.is_reachable(reporter)) {
+    return;
   }
   // While one slow part is out, another keeps its load, and so its long duty cycles.
   const bool is_peer_slow = slow_card_monitor_.has_recurring_backlog(peer, now) &&
@@ -110,34 +113,20 @@ void FailureDetector::add_deaths(EntryBuilder& builder) const {
 }
 
 Suspicions FailureDetector::find_suspicions(const MemberTable& members, TimePoint now) {
-  const std::set<NodeId> drained_cards = list_drained_cards(state_);
-  // When a cut heals, the cards are not all heard at once, and the old probes are still unanswered.
-  const double heard_fraction = compute_heard_fraction(members, drained_cards, now);
+  const double heard_fraction = compute_heard_fraction(members, now);
   if (heard_fraction < kMinHeardFractionForSilence) {
     observation_time_ = now;
   }
-  if (heard_fraction < kMinHeardFractionForReports ||
-      (verifier_.has_reports() && host_monitor_.detect_isolation(members, drained_cards, now))) {
-    isolation_time_ = isolation_time_.value_or(now);
-    report_acceptance_time_ =
-        now + std::min(now - *isolation_time_, state_.get_settings().heartbeat_timeout / 2);
+  if (heard_fraction < kMinHeardFractionForReports) {
+    host_monitor_.record_own_isolation(now);
     return {};
   }
-  isolation_time_.reset();
-
   Suspicions suspicions;
   find_missing_heartbeats(members, now, suspicions);
-  const bool has_reports = now >= report_acceptance_time_ && verifier_.has_reports();
-  if (has_reports) {
-    verifier_.find_unanswered_probes(members, now, suspicions);
-  }
   find_one_way_members(members, now, suspicions);
-  if (has_reports) {
-    const auto is_slow = [&](NodeId node) {
-      return slow_card_monitor_.was_recently_slow(node, now);
-    };
-    verifier_.find_failed_links(members, now, is_slow, suspicions);
-  }
+  verifier_.find_unanswered_probes(members, now, suspicions);
+  const auto is_slow = [&](NodeId node) { return slow_card_monitor_.was_recently_slow(node, now); };
+  verifier_.find_failed_links(members, now, is_slow, suspicions);
   if (suspicions.empty() && members.get_members() == state_.get_members()) {
     suspicions = select_slow_part(state_, slow_card_monitor_, verifier_, now);
     if (suspicions.empty()) {
@@ -147,26 +136,28 @@ Suspicions FailureDetector::find_suspicions(const MemberTable& members, TimePoin
   return suspicions;
 }
 
-double FailureDetector::compute_heard_fraction(const MemberTable& members,
-                                               const std::set<NodeId>& drained_cards,
-                                               TimePoint now) const {
+double FailureDetector::compute_heard_fraction(const MemberTable& members, TimePoint now) const {
+  const std::set<NodeId> drained_cards = list_drained_cards(state_);
   const TimePoint recent_time = now - state_.get_settings().suspicion_timeout;
   HostTally hosts(state_, peers_, members.find_member(self_)->address.host);
+  // Heartbeats cross a cut that stops only the leader's own messages.
+  HostTally answering_hosts = hosts;
   for (const Member& member : members.get_members()) {
     if (!member.is_reachable() || member.node_id == self_) {
       continue;
     }
-    if (drained_cards.contains(member.node_id)) {
-      hosts.add_witness(member, peers_.is_heard(member.node_id, now));
-    } else {
-      hosts.add_member(member, peers_.is_heard(member.node_id, now));
-    }
+    const auto add_to_tally =
+        drained_cards.contains(member.node_id) ? &HostTally::add_witness : &HostTally::add_member;
+    (hosts.*add_to_tally)(member, peers_.is_heard(member.node_id, now));
+    (answering_hosts.*add_to_tally)(
+        member, std::max(peers_.get_record(member.node_id).last_probe_reply_time,
+                         leadership_time_) >= recent_time);
+  }
+  if (answering_hosts.is_cut_off()) {
+    return 0;
   }
   if (hosts.has_single_host_failure()) {
     return 1;
-  }
-  if (hosts.is_cut_off()) {
-    return 0;
   }
   // A drain on another host must not give a cut-off controller its quorum.
   const bool counts_drained_cards = hosts.may_be_cut_off();

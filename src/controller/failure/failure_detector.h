@@ -3,10 +3,8 @@
 #include <functional>
 #include <map>
 #include <optional>
-#include <set>
 #include <utility>
 
-#include "controller/failure/host_isolation_monitor.h"
 #include "controller/failure/rejoin_policy.h"
 #include "controller/failure/report_verifier.h"
 
@@ -22,14 +20,18 @@ class FailureDetector {
       : self_(self),
         state_(state),
         peers_(peers),
+        host_monitor_(self, state, peers, channel, timeouts_, now),
         slow_card_monitor_(self, state, channel),
         rejoin_policy_(state, peers, slow_card_monitor_),
-        verifier_(self, state, peers, timeouts_, channel, std::move(read_process_state)),
-        host_monitor_(self, state, peers, channel),
+        verifier_(self, state, peers, timeouts_, host_monitor_, channel,
+                  std::move(read_process_state)),
+        leadership_time_(now),
         observation_time_(now) {}
 
   /// Call for every control message.
   void handle_message(NodeId sender, const proto::ControlMessage& message, TimePoint now);
+  /// Returns the time of the next call. Unlike update_members(), it does not wait for the store.
+  TimePoint process_timeouts(TimePoint now) { return host_monitor_.process_timeouts(now); }
   /// Discounts the silence during `stall_duration`, in which the controller did not run.
   void handle_own_stall(Duration stall_duration, TimePoint now);
   /// Lowers the timeouts' back-off as the cluster recovers. Call before update_members().
@@ -54,8 +56,7 @@ class FailureDetector {
   void add_deaths(EntryBuilder& builder) const;
   Suspicions find_suspicions(const MemberTable& members, TimePoint now);
   /// Returns 1 if the silent cards are explained by the failure of a single host.
-  double compute_heard_fraction(const MemberTable& members, const std::set<NodeId>& drained_cards,
-                                TimePoint now) const;
+  double compute_heard_fraction(const MemberTable& members, TimePoint now) const;
   void find_missing_heartbeats(const MemberTable& members, TimePoint now, Suspicions& suspicions);
   void find_one_way_members(const MemberTable& members, TimePoint now, Suspicions& suspicions);
 
@@ -63,16 +64,13 @@ class FailureDetector {
   const ClusterState& state_;
   const PeerRecordTable& peers_;
   DetectionTimeouts timeouts_{state_};
+  HostIsolationMonitor host_monitor_;
   SlowCardMonitor slow_card_monitor_;
   RejoinPolicy rejoin_policy_;
   ReportVerifier verifier_;
-  HostIsolationMonitor host_monitor_;
+  TimePoint leadership_time_;
   /// Since this time the controller has led without a long stall.
   TimePoint observation_time_;
-  /// Since this time the controller has heard too few cards to act on reports.
-  std::optional<TimePoint> isolation_time_;
-  /// After an isolation, reports cause no suspicion before this time.
-  TimePoint report_acceptance_time_ = TimePoint::min();
   std::map<NodeId, History> histories_;
 };
 

@@ -1,46 +1,54 @@
 #include "controller/failure/host_isolation_monitor.h"
 
 #include <algorithm>
-#include <map>
-#include <string_view>
 
 namespace flowring {
 
-bool HostIsolationMonitor::detect_isolation(const MemberTable& members,
-                                            const std::set<NodeId>& drained_cards, TimePoint now) {
-  const Duration timeout = state_.get_settings().suspicion_timeout;
-  const std::string& own_host = members.find_member(self_)->address.host;
-  // The member that each host is probed at: the one least likely to have failed.
-  std::map<std::string_view, NodeId> last_heard_cards;
-  bool has_undrained_member = false;
-  TimePoint reply_time = TimePoint::min();
-  for (const Member& member : members.get_members()) {
-    if (!member.is_reachable() || member.address.host == own_host) {
-      continue;
+TimePoint HostIsolationMonitor::process_timeouts(TimePoint now) {
+  const Duration interval = timeouts_.get_response_limit();
+  if (now < probe_time_ + interval) {
+    return probe_time_ + interval;
+  }
+  const auto is_silent = [&](const auto& item) {
+    return peers_.get_record(item.second.probed_node).last_probe_reply_time <= probe_time_;
+  };
+  const auto silent_count = std::ranges::count_if(hosts_, is_silent);
+  const bool is_isolated = silent_count >= 2 && 3 * silent_count >= std::ssize(hosts_);
+  for (auto& item : hosts_) {
+    if (is_silent(item)) {
+      (is_isolated ? own_isolation_time_ : item.second.isolation_time) = now;
     }
-    has_undrained_member |= !drained_cards.contains(member.node_id);
-    const PeerRecord& record = peers_.get_record(member.node_id);
-    reply_time = std::max(reply_time, record.last_probe_reply_time);
-    if (reply_time >= now - timeout / 2) {
-      return false;
-    }
-    NodeId& card = last_heard_cards.try_emplace(member.address.host, member.node_id).first->second;
-    if (record.last_message_time > peers_.get_record(card).last_message_time) {
-      card = member.node_id;
+    item.second.probed_node = kNoNode;
+  }
+  for (const Member& member : state_.get_members()) {
+    if (member.is_reachable() && member.address.host != get_host(self_)) {
+      NodeId& node =
+          hosts_.try_emplace(member.address.host, kNoNode, start_time_).first->second.probed_node;
+      if (peers_.get_record(member.node_id).last_message_time >=
+          peers_.get_record(node).last_message_time) {
+        node = member.node_id;
+      }
     }
   }
-  if (last_heard_cards.size() < 2 || !has_undrained_member) {
-    return false;
-  }
-  if (probe_time_ < now - timeout / 2) {
-    probe_time_ = now;
-    proto::ControlMessage message;
-    message.mutable_probe();
-    for (const auto& [host, card] : last_heard_cards) {
-      channel_.send_message(card, message);
+  std::erase_if(hosts_, [](const auto& item) { return item.second.probed_node == kNoNode; });
+  proto::ControlMessage message;
+  message.mutable_probe();
+  for (const auto& [name, host] : hosts_) {
+    if (!channel_.is_blocked(host.probed_node)) {
+      channel_.send_message(host.probed_node, message);
     }
   }
-  return reply_time < now - timeout;
+  probe_time_ = now;
+  return hosts_.empty() ? TimePoint::max() : now + interval;
+}
+
+bool HostIsolationMonitor::was_cut_off(NodeId node, TimePoint now) const {
+  const TimePoint start_time = now - timeouts_.get_recovery_timeout();
+  if (get_host(node) == get_host(self_)) {
+    return own_isolation_time_ > start_time;
+  }
+  const auto host = hosts_.find(get_host(node));
+  return host != hosts_.end() && host->second.isolation_time > start_time;
 }
 
 }  // namespace flowring

@@ -18,8 +18,8 @@ void ReportVerifier::handle_overdue_report(NodeId reporter, NodeId peer, bool is
 
   start_probe(reporter, now);
   Probe& probe = start_probe(peer, now);
-  const bool is_credible = !is_peer_slow && state_.is_reachable(reporter) &&
-                           replies_[peer].last_time < now - state_.get_settings().suspicion_timeout;
+  const bool is_credible =
+      !is_peer_slow && replies_[peer].last_time < now - state_.get_settings().suspicion_timeout;
   if (!is_credible || probe.report_time) {
     return;
   }
@@ -118,7 +118,7 @@ bool ReportVerifier::is_stale(const OverdueLink& link, TimePoint now) const {
 
 void ReportVerifier::remove_stale_evidence(TimePoint now) {
   std::erase_if(links_, [&](const auto& item) {
-    return is_stale(item.second, now) || state_.is_confirmed_dead(item.first.first) ||
+    return is_stale(item.second, now) || !state_.is_reachable(item.first.first) ||
            !state_.is_reachable(item.first.second);
   });
   std::set<NodeId> linked_nodes;
@@ -203,7 +203,7 @@ void ReportVerifier::update_stall_limit(TimePoint now) {
   own_stall_time_ = std::exchange(has_long_own_stall_, false) ? now : own_stall_time_;
   const bool has_own_stall = !has_other_host && own_stall_time_ > now - settings.heartbeat_timeout;
   // Only the cards of `own_host` are known to be runnable.
-  stall_limit_ = has_own_stall || (has_reports() &&
+  stall_limit_ = has_own_stall || (!links_.empty() &&
                                    are_successors_starved(own_host, /*min_wait_fraction=*/1, now))
                      ? std::max(settings.max_stall, settings.heartbeat_timeout)
                      : settings.max_stall;
@@ -233,6 +233,12 @@ void ReportVerifier::find_unanswered_probes(const MemberTable& members, TimePoin
   };
   for (const auto& [nodes, link] : links_) {
     const auto [reporter, peer] = nodes;
+    // A cut of the leader's host explains any unanswered probe, unless a third host confirms it.
+    if (host_monitor_.was_cut_off(self_, now) &&
+        (state_.find_member(reporter)->address.host == state_.find_member(self_)->address.host ||
+         replies_.at(reporter).last_time < link.first_report_time || is_unanswered(reporter))) {
+      continue;
+    }
     // Among hundreds of healthy cards, some always miss the short probe deadline.
     if (is_unanswered(peer) &&
         (now - probes_.at(peer).send_time >= state_.get_settings().suspicion_timeout ||
@@ -314,12 +320,17 @@ void ReportVerifier::find_failed_links(const MemberTable& members, TimePoint now
       const bool is_explained = now - link.first_report_time < stall_limit_ &&
                                 (has_stalled(nodes.first, now) || has_stalled(nodes.second, now) ||
                                  is_slow(nodes.second));
+      Duration timeout =
+          timeouts_.get_link_timeout(cuts_.contains(get_host_pair(nodes.first, nodes.second)));
       // An overloaded service card must not move all embedded cards' packets to a few standalone
       // ones. See journal/embedded-steering.md.
-      const Duration timeout =
-          timeouts_.get_link_timeout(cuts_.contains(get_host_pair(nodes.first, nodes.second))) +
-          (members.find_member(nodes.first)->is_embedded() ? state_.get_settings().max_stall
-                                                           : Duration{});
+      if (members.find_member(nodes.first)->is_embedded()) {
+        timeout += state_.get_settings().max_stall;
+      }
+      if (host_monitor_.was_cut_off(nodes.first, link.last_report_time) ||
+          host_monitor_.was_cut_off(nodes.second, link.last_report_time)) {
+        timeout += timeouts_.get_recovery_timeout();
+      }
       failed_links.push_back(
           {nodes.first, nodes.second,
            !is_explained && link.answer_time &&

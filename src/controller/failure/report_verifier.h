@@ -8,6 +8,7 @@
 
 #include "cluster/control_channel.h"
 #include "controller/failure/detection_timeouts.h"
+#include "controller/failure/host_isolation_monitor.h"
 #include "controller/failure/link_cover.h"
 #include "controller/failure/process_state.h"
 #include "controller/failure/suspicions.h"
@@ -21,16 +22,17 @@ class ReportVerifier {
  public:
   /// The references must outlive the verifier.
   ReportVerifier(NodeId self, const ClusterState& state, const PeerRecordTable& peers,
-                 const DetectionTimeouts& timeouts, ControlChannel& channel,
-                 ProcessStateReader read_process_state)
+                 const DetectionTimeouts& timeouts, const HostIsolationMonitor& host_monitor,
+                 ControlChannel& channel, ProcessStateReader read_process_state)
       : self_(self),
         state_(state),
         peers_(peers),
         timeouts_(timeouts),
+        host_monitor_(host_monitor),
         channel_(channel),
         read_process_state_(std::move(read_process_state)) {}
 
-  /// `reporter` must be a live member, and `peer` another, unsuspected one. With `is_peer_slow`,
+  /// `reporter` and `peer` must be two unsuspected members. With `is_peer_slow`,
   /// its backlog explains the report, so its probe gets the whole `suspicion_timeout`.
   void handle_overdue_report(NodeId reporter, NodeId peer, bool is_peer_slow, TimePoint now);
   void handle_probe_reply(NodeId sender, std::uint64_t probe_id, TimePoint now);
@@ -39,7 +41,6 @@ class ReportVerifier {
 
   /// Call before the methods below.
   void update_evidence(TimePoint now);
-  bool has_reports() const { return !links_.empty(); }
   /// Returns whether `card`, which has waited `wait_fraction` of the time for a CPU, lacks CPU
   /// time, and many of the cards that would take over its load have lately had little more.
   bool shares_cpu_shortage(const Member& card, double wait_fraction, TimePoint now) const;
@@ -114,6 +115,7 @@ class ReportVerifier {
   const ClusterState& state_;
   const PeerRecordTable& peers_;
   const DetectionTimeouts& timeouts_;
+  const HostIsolationMonitor& host_monitor_;
   ControlChannel& channel_;
   ProcessStateReader read_process_state_;
   std::map<NodeId, Replies> replies_;

@@ -78,7 +78,7 @@ SlowCardMonitor::LoadSample SlowCardMonitor::make_sample(const proto::CardStatis
 }
 
 void SlowCardMonitor::handle_message(NodeId sender, const proto::ControlMessage& message,
-                                     TimePoint now) {
+                                     bool was_cut_off, TimePoint now) {
   if (state_.is_confirmed_dead(sender)) {
     return;
   }
@@ -89,7 +89,11 @@ void SlowCardMonitor::handle_message(NodeId sender, const proto::ControlMessage&
     record_reply(sender, make_sample(message.probe_reply().load(), now));
   } else if (state_.is_reachable(sender)) {
     for (const proto::Backlog& backlog : message.failure_report().backlogs()) {
-      record_report(sender, backlog, now);
+      const Member* card = state_.find_member(backlog.node());
+      if (card != nullptr && card->role != MemberRole::kController &&
+          (!was_cut_off || card->address.host == state_.find_member(sender)->address.host)) {
+        record_report(sender, backlog, now);
+      }
     }
   }
 }
@@ -115,16 +119,12 @@ void SlowCardMonitor::record_heartbeat(const Member& card, const LoadSample& sam
 }
 
 void SlowCardMonitor::record_report(NodeId reporter, const proto::Backlog& backlog, TimePoint now) {
-  const Member* card = state_.find_member(backlog.node());
-  if (card == nullptr || card->role == MemberRole::kController) {
-    return;
-  }
   CardRecord& record = records_[backlog.node()];
   const Member& sender = *state_.find_member(reporter);
   if (sender.role == MemberRole::kServiceCard) {
     // The writes to a card that is filling or draining also wait behind its copies.
     path_monitor_.record_report(
-        sender, *card,
+        sender, *state_.find_member(backlog.node()),
         backlog.is_severe() && record.rate >= kMinRateFraction * records_[reporter].rate, now);
   }
   // The interface cards judge a replica that has its share of packets. A saturated owner reads its

@@ -26,8 +26,10 @@ class SlowCardMonitor {
   SlowCardMonitor(NodeId self, const ClusterState& state, ControlChannel& channel)
       : self_(self), state_(state), channel_(channel) {}
 
-  /// Reads heartbeats, backlog reports and the replies to its own probes.
-  void handle_message(NodeId sender, const proto::ControlMessage& message, TimePoint now);
+  /// Reads heartbeats, backlog reports and the replies to its own probes. With `was_cut_off`, it
+  /// ignores the sender's waits for other hosts.
+  void handle_message(NodeId sender, const proto::ControlMessage& message, bool was_cut_off,
+                      TimePoint now);
   /// Probes the backlogged cards and the suspected ones. Call before the methods below.
   void send_probes(TimePoint now);
 

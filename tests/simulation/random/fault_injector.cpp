@@ -13,9 +13,9 @@ void FaultInjector::schedule_faults(Duration mean_interval,
 }
 
 void FaultInjector::start_single_faults() {
-  enabled_injectors_ = {&FaultInjector::crash_member, &FaultInjector::pause_member,
+  enabled_injectors_ = {&FaultInjector::crash_member,   &FaultInjector::pause_member,
                         &FaultInjector::isolate_member, &FaultInjector::cut_link,
-                        &FaultInjector::suspect_member};
+                        &FaultInjector::suspect_member, &FaultInjector::cut_host};
   schedule_faults(30ms, [this] {
     const ClusterState& state = cluster_.get_state();
     const auto members = cluster_.list_live_members();

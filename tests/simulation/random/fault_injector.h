@@ -41,6 +41,7 @@ class FaultInjector {
   void pause_client(MemberProcess& target);
   void fail_host(MemberProcess& target);
   void isolate_member(MemberProcess& target);
+  void cut_host(MemberProcess& target);
   void cut_link(MemberProcess& target);
   void reset_links(MemberProcess& target);
   void split_network(MemberProcess& target);

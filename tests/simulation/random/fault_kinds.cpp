@@ -4,6 +4,7 @@
 
 #include "simulation/checks/card_state.h"
 #include "simulation/random/fault_injector.h"
+#include "simulation/runtime/uneven_cut.h"
 
 namespace flowring::simulation {
 
@@ -109,6 +110,25 @@ void FaultInjector::split_network(MemberProcess& target) {
   if (random_.draw_boolean(0.5)) {
     suspect_member(target);
   }
+}
+
+/// The cut is brief, because the clients of the host wait for its end.
+void FaultInjector::cut_host(MemberProcess& target) {
+  const auto is_on_host = [&](const Process* card) { return &card->host == &target.host; };
+  // A host that can have both copies of a partition, or every interface card, is no single fault.
+  if (cluster_.config.host_count < 3 ||
+      std::ranges::count_if(cluster_.list_live_members(MemberRole::kServiceCard), is_on_host) > 1 ||
+      std::ranges::all_of(cluster_.list_live_members(MemberRole::kInterfaceCard), is_on_host)) {
+    return;
+  }
+  const Duration timeout = cluster_.config.settings.suspicion_timeout;
+  const UnevenCut cut{random_.draw_element(UnevenCut::kDirections),
+                      random_.draw_duration(timeout / 2, 3 * timeout), timeout / 2, timeout};
+  environment_.count_probe("uneven_host_cut");
+  start_uneven_cut(cluster_, target.address.host, cut);
+  active_faults_[++last_fault_id_] = [] {};
+  environment_.schedule_event(cut.get_total_duration(),
+                              [this, id = last_fault_id_] { active_faults_.erase(id); });
 }
 
 void FaultInjector::cut_link(MemberProcess& target) {

@@ -1,7 +1,6 @@
 #include <gmock/gmock.h>
 
 #include "simulation/random/seed_runner.h"
-#include "support/known_issue.h"
 
 namespace flowring::simulation {
 namespace {
@@ -42,7 +41,8 @@ TEST(RandomSeedTest, fixed_seeds_pass_and_reach_the_rare_cases) {
                            "resend_by_client",
                            "resend_to_service_card",
                            "rollback",
-                           "timeout/unavailable"}) {
+                           "timeout/unavailable",
+                           "uneven_host_cut"}) {
     EXPECT_GT(results.probe_counts[name], 0) << name;
   }
 }
@@ -56,18 +56,8 @@ TEST(RandomSeedTest, fixed_seeds_pass_with_embedded_clients) {
 // See journal/bug-three-seeds-give-a-wrong-udp-verdict.md.
 TEST(RandomSeedTest, seeds_that_once_failed_pass) {
   for (const std::uint64_t seed :
-       {9004298, 31006397, 31008992, 31010957, 41010108, 52043808, 52049986}) {
+       {9004298, 31006397, 31008992, 31010957, 41010108, 52043808, 52049986, 52053979}) {
     EXPECT_THAT(run_seeds({.first_seed = seed}).failures, testing::IsEmpty());
-  }
-}
-
-// See journal/bug-resent-packets-fail-three-seeds.md. A change of the schedule can hide a case.
-TEST(RandomSeedTest, resent_packets_of_rare_schedules_keep_their_verdicts) {
-  for (const std::uint64_t seed : {52053979}) {
-    const SeedResults results = run_seeds({.first_seed = seed});
-    EXPECT_THAT(results.failures,
-                testing::Each(testing::Pair(seed, testing::HasSubstr("re-sent"))));
-    EXPECT_KNOWN_ISSUE(EXPECT_THAT(results.failures, testing::IsEmpty()));
   }
 }
 

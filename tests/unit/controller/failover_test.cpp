@@ -27,6 +27,8 @@ TEST_F(FailoverTest, paused_card_is_repaired_and_gets_its_partitions_back) {
   EXPECT_LE(measure_failover({2}), 40ms);
   EXPECT_THAT(list_suspected_cards(), ElementsAre(2));
   EXPECT_THAT(get_status().service_cards[1].failure_reason, HasSubstr("did not answer a probe"));
+  EXPECT_EQ(get_card(1).get_state().find_card(2)->suspicion_cause,
+            SuspicionCause::kUnansweredProbe);
   EXPECT_THAT(get_leader().get_event_text(), HasSubstr("service card 2 is suspected: "));
 
   get_card(2).set_paused(false);
@@ -141,6 +143,22 @@ TEST_F(FailoverTest, card_that_cannot_receive_is_the_only_suspect) {
   network_.run_for(5s);
   EXPECT_THAT(list_suspected_cards(), ElementsAre(4));
   EXPECT_THAT(get_leader().get_event_text(), Not(HasSubstr("rejoined")));
+}
+
+TEST_F(FailoverTest, report_of_a_suspected_card_confirms_nothing) {
+  start_cluster(6);
+  const NodeId cut_node = get_card(4).get_node_id();
+  network_.set_cut([=](NodeId, NodeId receiver) { return receiver == cut_node; });
+  network_.run_for(2s);
+  // Card 4 keeps reporting its former replicas, and each in turn misses the leader's probes.
+  for (const CardId card_id : {1, 2, 3, 5, 6}) {
+    network_.set_cut([=, leader = get_state().get_leader(), node = get_card(card_id).get_node_id()](
+                         NodeId sender, NodeId receiver) {
+      return receiver == cut_node || (sender == leader && receiver == node);
+    });
+    network_.run_for(150ms);
+    EXPECT_THAT(list_suspected_cards(), ElementsAre(4));
+  }
 }
 
 TEST_F(FailoverTest, idle_card_that_cannot_receive_is_suspected) {

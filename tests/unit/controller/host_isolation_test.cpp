@@ -72,6 +72,21 @@ TEST_P(UnequalHostIsolationTest, cut_off_leader_with_half_of_the_cards_suspects_
   check_cut_of_leader_host(/*cuts_outbound=*/true, /*cuts_inbound=*/true);
 }
 
+TEST_P(UnequalHostIsolationTest, leader_with_most_cards_that_cannot_send_suspects_no_other_host) {
+  const std::vector<CardId> added_ids = {7, 10, 13, 16, 2101};
+  for (const CardId card_id : added_ids) {
+    start_card(card_id);
+  }
+  wait_until_balanced(added_ids);
+  network_.run_for(2s);
+  network_.set_cut([&](NodeId sender, NodeId receiver) {
+    return network_.get_node(sender).get_address().host == "host1" &&
+           network_.get_node(receiver).get_address().host != "host1";
+  });
+  EXPECT_FALSE(network_.run_until([&] { return !list_suspected_cards().empty(); }, 3s))
+      << get_leader().get_event_text();
+}
+
 TEST_P(UnequalHostIsolationTest, cut_off_leader_beside_a_drained_host_suspects_no_other_host) {
   ASSERT_EQ(
       run_command(RemoveCardsCommand{{}, "host0", RemoveCardsCommand::Mode::kDrain}).error_message,

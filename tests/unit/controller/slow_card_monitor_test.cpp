@@ -36,15 +36,17 @@ TEST_F(SlowCardMonitorTest, wait_for_the_lease_of_a_silent_card_is_no_slowness) 
       load.set_packet_count(static_cast<std::uint64_t>(seconds * (card_id == 3 ? 2000 : 10'000)));
       proto::ControlMessage reply;
       *reply.mutable_probe_reply()->mutable_load() = load;
-      monitor.handle_message(get_card(card_id).get_node_id(), heartbeat, now);
-      monitor.handle_message(get_card(card_id).get_node_id(), reply, now);
+      monitor.handle_message(get_card(card_id).get_node_id(), heartbeat, /*was_cut_off=*/false,
+                             now);
+      monitor.handle_message(get_card(card_id).get_node_id(), reply, /*was_cut_off=*/false, now);
     }
     proto::ControlMessage report;
     proto::Backlog& backlog = *report.mutable_failure_report()->add_backlogs();
     backlog.set_node(waiting_card);
     backlog.set_duration_ms((now - start_time) / 1ms);
     backlog.set_is_severe(true);
-    monitor.handle_message(get_card(kInterfaceCardId).get_node_id(), report, now);
+    monitor.handle_message(get_card(kInterfaceCardId).get_node_id(), report, /*was_cut_off=*/false,
+                           now);
     monitor.send_probes(now);
     return monitor.find_slowness(waiting_card, now);
   };
