@@ -43,3 +43,17 @@ A client's batch has one path, and a listing's order is that of the hash, so the
 
 It must work before `down`, with the new executable, which shares no wire version with the running cards. So it compiles the policy itself, and runs the
 cards' own `decide_without_record` on each line. A flag in the load request would have needed a cluster of the new release.
+
+## Cost
+
+Instructions of the whole command for 100,000 TCP lines, by callgrind, and the time for 2 M lines into 4 service cards in four alternating runs. The machine was shared and heavily loaded.
+
+| Lines | 0.3.0 | Now |
+|---|---|---|
+| Without devices | 790 M; 4.6 to 5.6 s | 711 M; 3.9 to 4.3 s |
+| With two paths in random order, which 0.3.0 ignores | 1,022 M | 894 M; 4.9 to 5.3 s |
+
+The gain is from comparing a word's first byte before each field's prefix.
+A line with devices is 40% longer, and costs 13% more than a line without them did in 0.3.0.
+
+Copies of a text listing as other editors save it load correctly, except CR line endings and a last line without a line feed, which are rejected with their cause.

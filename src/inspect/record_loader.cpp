@@ -46,7 +46,11 @@ std::string describe_rejection(const RecordSummary& record, const DevicePath& pa
 }
 
 /// A prefix of a line can describe another record, so a line without a line feed is an error.
+/// No prefix of a JSON object is valid.
 std::string_view remove_line_feed(std::string_view line) {
+  if (line.starts_with('{')) {
+    return line;
+  }
   if (!line.ends_with('\n')) {
     check_line_ending(line);
     throw std::invalid_argument("the last line has no line feed, so the file may be truncated");

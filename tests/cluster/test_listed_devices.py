@@ -34,6 +34,7 @@ def test_every_listing_keeps_the_devices_through_a_restart(cluster, tmp_path):
     assert set(expected_devices.values()) == {("lan", 1, "wan", None), ("dmz", None, "wan", None)}
     listings = [cluster.run("conntrack", "-L", *options).stdout
                 for options in [(), ("-o", "extended,id"), ("-o", "save"), ("--json",)]]
+    listings.append(listings[-1].rstrip())
     cluster.run("down")
     cluster.run_up()
 
