@@ -1,5 +1,7 @@
 # A syntax error in a skipped rule loaded
 
+Superseded by [policy-syntax-check.md](policy-syntax-check.md).
+
 **Found by** an independent test of the policy rules.
 
 **Symptom.** `tcp dprot 22 accept` in an input chain loaded, although `nft` rejects the file. So did mistakes in unused sets and objects, and `log flags al` anywhere.

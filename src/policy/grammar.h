@@ -152,7 +152,7 @@ struct SetMember
 struct SetEnd : one<'}'> {
   static constexpr auto kError = "unsupported in a set: expected a value, ',' or '}'";
 };
-struct SetComma : seq<one<','>, SkipLines> {};
+struct SetComma : plus<one<','>, SkipLines> {};
 struct AnonymousSet
     : Apply<&Builder::reduce_anonymous_set, Capture<&Builder::begin_anonymous_set, one<'{'>>,
             SkipLines, opt<list_tail<SetMember, SetComma>>, Require<SetEnd>> {};

@@ -33,18 +33,6 @@ struct Action<grammar::UnexpectedWord<Rule>> {
   }
 };
 
-void check_encoding(std::string_view text) {
-  Input input(text.data(), text.size(), "");
-  pegtl::parse<grammar::ValidText>(input);
-  if (!input.empty()) {
-    throw PolicyError(
-        input.line(), fmt::format("byte {:#04x}", input.peek_uint8()),
-        input.peek_char() == '\r'
-            ? "unsupported line ending: save the policy with LF or CRLF"
-            : "unsupported encoding, such as UTF-16 or Latin-1: save the policy as UTF-8");
-  }
-}
-
 template <typename Root>
 Script parse_text(std::string_view text, ErrorList& errors) {
   check_encoding(text);
@@ -57,6 +45,18 @@ Script parse_text(std::string_view text, ErrorList& errors) {
 }
 
 }  // namespace
+
+void check_encoding(std::string_view text) {
+  Input input(text.data(), text.size(), "");
+  pegtl::parse<grammar::ValidText>(input);
+  if (!input.empty()) {
+    throw PolicyError(
+        input.line(), fmt::format("byte {:#04x}", input.peek_uint8()),
+        input.peek_char() == '\r'
+            ? "unsupported line ending: save the policy with LF or CRLF"
+            : "unsupported encoding, such as UTF-16 or Latin-1: save the policy as UTF-8");
+  }
+}
 
 Script parse_script(std::string_view text, ErrorList& errors) {
   return parse_text<grammar::File>(text, errors);

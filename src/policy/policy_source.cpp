@@ -8,6 +8,7 @@
 #include "policy/lexical_grammar.h"
 #include "policy/ruleset.h"
 #include "policy/set_codec.h"
+#include "policy/syntax_check.h"
 #include "policy/text_editor.h"
 #include "policy/value_parser.h"
 
@@ -268,6 +269,32 @@ CheckedPolicy check_text(std::string_view text, std::size_t min_value_count) {
   return {std::move(source.value()), std::move(compiled_policy)};
 }
 
+/// As check_policy(), without the check of nftables syntax.
+CheckedPolicy compile_new_text(std::string_view text) {
+  try {
+    return check_text(text,
+                      text.size() > kMaxPolicyBytes ? kMediumSetValueCount : kLargeSetValueCount);
+  } catch (const LimitError&) {
+    // format_policy() merges elements, so a set that was stored may now be below the threshold.
+    return check_text(text, kSmallSetValueCount);
+  }
+}
+
+/// Adds the syntax errors of `text` to `messages`, except on lines that have a more specific one.
+void add_syntax_errors(std::string_view text, std::vector<PolicyMessage>& messages) {
+  for (PolicyMessage& error : LineMap(text).locate_messages(find_syntax_errors(text))) {
+    const auto is_on_line = [&](const PolicyMessage& message) {
+      return message.line == error.line && message.file == error.file;
+    };
+    const auto is_later = [&](const PolicyMessage& message) {
+      return message.line > error.line && message.file == error.file;
+    };
+    if (messages.size() < kMaxErrorCount && std::ranges::none_of(messages, is_on_line)) {
+      messages.insert(std::ranges::find_if(messages, is_later), std::move(error));
+    }
+  }
+}
+
 /// Throws if the result of format_policy() would have more values or bytes than a file may.
 void check_formatted_size(const PolicySource& source) {
   ErrorList errors;
@@ -301,13 +328,21 @@ using policy::ErrorList;
 
 CheckedPolicy check_policy(std::string_view text) {
   policy::check_limit({"policy"}, "byte_count", text.size(), kMaxPolicyFileBytes);
+  policy::check_encoding(text);
+  CheckedPolicy result;
+  std::vector<PolicyMessage> messages;
   try {
-    return policy::check_text(text, text.size() > kMaxPolicyBytes ? policy::kMediumSetValueCount
-                                                                  : policy::kLargeSetValueCount);
+    result = policy::compile_new_text(text);
   } catch (const policy::LimitError&) {
-    // format_policy() merges elements, so a set that was stored may now be below the threshold.
-    return policy::check_text(text, policy::kSmallSetValueCount);
+    throw;
+  } catch (const PolicyError& error) {
+    messages = error.get_messages();
   }
+  policy::add_syntax_errors(text, messages);
+  if (!messages.empty()) {
+    throw PolicyError(std::move(messages));
+  }
+  return result;
 }
 
 std::string format_policy(const PolicySource& source) {
@@ -317,6 +352,15 @@ std::string format_policy(const PolicySource& source) {
   return ErrorList::run_or_throw(source.text, [&](ErrorList& errors) {
     const policy::Script script = parse_script(source.text, errors);
     policy::TextEditor editor(source.text);
+    for (const auto& [name, set] : policy::list_named_sets(script)) {
+      // nftables has no empty list of elements.
+      if (const policy::Expression* const stored_set = set->find_stored_set();
+          stored_set != nullptr &&
+          policy::count_intervals(source.sets[parse_stored_set_index(*stored_set, source.sets)]) ==
+              0) {
+        editor.replace_token(set->element_statements.front(), "");
+      }
+    }
     // In reverse, `{ $N }` precedes its operand.
     for (auto set = script.expressions.rbegin(); set != script.expressions.rend(); ++set) {
       const policy::Expression& content =

@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "policy/chain_flattener.h"
-#include "policy/skipped_statement.h"
 
 namespace flowring::policy {
 namespace {
@@ -78,21 +77,11 @@ class RulesetBuilder {
             make_message(chain.name, "the chain has a policy, but no 'type filter hook ...'"));
       }
       if (has_effect(chain) && !chains_.contains(&chain)) {
-        check_skipped_rules(chain);
         warnings_.push_back(make_policy_message(
             chain.name.line, fmt::format("chain {}", name),
             chain.hook.text.empty()
                 ? "skipped: no chain that sees forwarded packets jumps to it"
                 : fmt::format("skipped: hook {} sees no forwarded packet", chain.hook.text)));
-      }
-    }
-  }
-
-  /// The parser takes any word for a value, and no value of a skipped rule is looked up.
-  void check_skipped_rules(const ChainDeclaration& chain) {
-    for (const RuleDeclaration& rule : chain.rules) {
-      if (const std::optional<Token> word = find_syntax_error(rule.source, StatementKind::kRule)) {
-        errors_.add_load_error(make_message(*word, "nftables syntax error"));
       }
     }
   }

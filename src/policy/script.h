@@ -124,6 +124,9 @@ struct Script {
   std::size_t line_count = 1;
 };
 
+/// Throws PolicyError unless `text` is UTF-8 with LF or CRLF line endings.
+void check_encoding(std::string_view text);
+
 // These continue after an error, which they add to `errors`. They throw PolicyError for a wrong
 // encoding and beyond a limit.
 Script parse_script(std::string_view text, ErrorList& errors);

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "policy/policy_limits.h"
+#include "policy/skipped_statement.h"
 
 namespace flowring::policy {
 namespace {
@@ -72,7 +73,7 @@ void ScriptBuilder::add_error(const PolicyMessage& error, const Token& /*stateme
 
 void ScriptBuilder::add_rule_error(const PolicyMessage& error, const Token& statement) {
   check_limit(statement, "rule_count", ++rule_count_, kMaxRuleCount);
-  if (!report_syntax_error(statement, StatementKind::kRule, error)) {
+  if (!report_structure_error(statement)) {
     chain_->rule_errors.push_back(error);
   }
   table_->dynamic_set_names.merge(std::exchange(dynamic_set_names_, {}));
@@ -80,7 +81,7 @@ void ScriptBuilder::add_rule_error(const PolicyMessage& error, const Token& stat
 
 void ScriptBuilder::add_set_error(const PolicyMessage& error, const Token& statement) {
   check_limit(statement, "error_count", ++set_error_count_, kMaxErrorCount);
-  report_syntax_error(statement, StatementKind::kSetStatement, error);
+  report_structure_error(statement);
   set_->errors.push_back(error);
 }
 
@@ -88,29 +89,19 @@ void ScriptBuilder::add_element_error(const PolicyMessage& error, const Token& e
   check_limit(elements, "error_count", ++set_error_count_, kMaxErrorCount);
   if (error.text.ends_with(kUndefinedVariableReason)) {
     errors_.add_error(error);
-  } else if (!report_syntax_error(elements, StatementKind::kElements, error)) {
+  } else if (!report_structure_error(elements)) {
     set_->errors.push_back(error);
   }
   reduce_expression(Kind::kSet, elements, 0);
 }
 
 void ScriptBuilder::skip_object(const Token& remainder) {
-  report_syntax_error(remainder, StatementKind::kObject);
+  report_structure_error(remainder, /*is_object=*/true);
 }
 
-bool ScriptBuilder::report_syntax_error(const Token& statement, StatementKind kind,
-                                        const PolicyMessage& parser_error) {
-  if (const std::optional<PolicyMessage> error = find_structure_error(statement, kind)) {
-    return errors_.add_load_error(*error);
-  }
-  const std::optional<Token> word = find_syntax_error(statement, kind);
-  if (!word) {
-    return false;
-  }
-  const bool names_word =
-      parser_error.text.find(std::string(word->text) + "': ") != std::string::npos;
-  return errors_.add_load_error(names_word ? parser_error
-                                           : make_message(*word, "nftables syntax error"));
+bool ScriptBuilder::report_structure_error(const Token& statement, bool is_object) {
+  const std::optional<PolicyMessage> error = find_structure_error(statement, is_object);
+  return error && errors_.add_load_error(*error);
 }
 
 void ScriptBuilder::report_stray_brace(const Token& token) {
@@ -403,12 +394,6 @@ void ScriptBuilder::set_verdict(const Token& token) {
 }
 
 void ScriptBuilder::add_rule(const Token& /*token*/) {
-  // The grammar takes any word for an argument that has no effect, as in `log flags WORD`.
-  if ((!rule_.warnings.empty() || !rule_.rate_limit.text.empty()) &&
-      report_syntax_error(rule_.source, StatementKind::kRule)) {
-    discard_statement();
-    return;
-  }
   if (rule_.verdict != nullptr || has_verdict_map()) {
     constexpr std::string_view kReason = "unsupported in a rule with a verdict";
     if (!rule_.rate_limit.text.empty()) {

@@ -5,7 +5,6 @@
 #include <vector>
 
 #include "policy/script.h"
-#include "policy/skipped_statement.h"
 
 namespace flowring::policy {
 
@@ -90,10 +89,8 @@ class ScriptBuilder {
   void add_rule(const Token& token);
 
  private:
-  /// Records the error of a statement that nftables would reject, and returns true if there is one.
-  /// `parser_error` says why the statement is skipped, and is preferred if it names the same word.
-  bool report_syntax_error(const Token& statement, StatementKind kind,
-                           const PolicyMessage& parser_error = {});
+  /// Records the result of find_structure_error(), and returns true if there is one.
+  bool report_structure_error(const Token& statement, bool is_object = false);
   const Expression* pop_expression();
   void reduce_expression(Expression::Kind kind, const Token& source, std::size_t operand_count);
   void reduce_binary_expression(Expression::Kind kind, const Token& suffix);

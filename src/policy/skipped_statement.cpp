@@ -2,8 +2,8 @@
 
 #include <vector>
 
+#include "policy/lexical_grammar.h"
 #include "policy/policy_limits.h"
-#include "policy/skipped_grammar.h"
 
 namespace flowring::policy {
 namespace {
@@ -14,27 +14,9 @@ using Lexeme =
     pegtl::sor<pegtl::seq<pegtl::opt<pegtl::one<'$', '@'>>, pegtl::plus<grammar::WordCharacter>>,
                grammar::OpaqueText>;
 
-namespace skipped = grammar::skipped;
-
-template <typename Rule>
-struct Action : pegtl::nothing<Rule> {};
-
-template <typename... Rules>
-struct Action<skipped::TrackedToken<Rules...>> {
-  static void apply(const auto& match, skipped::Progress& progress) {
-    progress.end = std::max(progress.end, match.end());
-  }
-};
-
-template <typename Root>
-bool parse_statement(std::string_view text, skipped::Progress& progress) {
-  pegtl::memory_input<pegtl::tracking_mode::lazy> input(text, "");
-  return pegtl::parse<pegtl::seq<Root, grammar::Skip, pegtl::eof>, Action>(input, progress);
-}
-
 }  // namespace
 
-std::optional<PolicyMessage> find_structure_error(const Token& statement, StatementKind kind) {
+std::optional<PolicyMessage> find_structure_error(const Token& statement, bool is_object) {
   pegtl::memory_input input(statement.text, "");
   std::vector<Token> open_brackets;
   while (!input.empty()) {
@@ -56,7 +38,9 @@ std::optional<PolicyMessage> find_structure_error(const Token& statement, Statem
     } else if (text == "table" || text == "chain" || text == "rule" || text == "element" ||
                text == "flush" || text == "define" || text == "include") {
       return make_message(token, "expected the end of the previous statement");
-    } else if (text == "hook" && kind != StatementKind::kObject) {
+    } else if (text == "redefine" || text == "undefine") {
+      return make_message(token, "unsupported: define another variable");
+    } else if (text == "hook" && !is_object) {
       return make_message(token, "expected a new statement 'type filter hook ...'");
     }
   }
@@ -64,24 +48,6 @@ std::optional<PolicyMessage> find_structure_error(const Token& statement, Statem
     return make_message(open_brackets.back(), "is never closed");
   }
   return std::nullopt;
-}
-
-std::optional<Token> find_syntax_error(const Token& statement, StatementKind kind) {
-  const std::string_view text = statement.text;
-  skipped::Progress progress{text.data()};
-  if (kind == StatementKind::kRule       ? parse_statement<skipped::Rule>(text, progress)
-      : kind == StatementKind::kElements ? parse_statement<skipped::Collection>(text, progress)
-      : kind == StatementKind::kObject   ? parse_statement<skipped::Object>(text, progress)
-                                         : parse_statement<skipped::SetStatement>(text, progress)) {
-    return std::nullopt;
-  }
-  pegtl::memory_input input(text, "");
-  input.bump(progress.end - text.data());
-  pegtl::parse<grammar::SkipLines>(input);
-  const char* const start = input.current();
-  const std::size_t line = statement.line + input.line() - 1;
-  const bool has_word = pegtl::parse<grammar::NextWord>(input) && input.current() != start;
-  return Token{has_word ? std::string_view(start, input.current()) : "end of line", line};
 }
 
 }  // namespace flowring::policy

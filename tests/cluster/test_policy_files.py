@@ -2,11 +2,12 @@
 
 import re
 import subprocess
+import sys
 from pathlib import Path
 
 import pytest
 
-from cluster import EXECUTABLE
+from cluster import EXECUTABLE, REPOSITORY_DIRECTORY
 
 RULESETS = sorted((Path(__file__).parent / "rulesets").glob("*.nft"))
 FORWARD_CHAIN = "table inet t { chain c { type filter hook forward priority 0;\n%s\n}\n}\n"
@@ -68,3 +69,11 @@ def test_policy_show_warns_that_counter_values_are_not_current(cluster, tmp_path
     result = cluster.run("policy", "show")
     assert result.stdout == path.read_text()
     assert "bytes are not counted" in result.stderr
+
+
+def test_syntax_of_mutated_rulesets_is_judged_as_by_nft():
+    result = subprocess.run(
+        [sys.executable, REPOSITORY_DIRECTORY / "tests/fuzz/compare_policy_syntax.py",
+         "--executable", EXECUTABLE, "--seed=0", "--count=400"], capture_output=True, text=True)
+    assert result.returncode == 0, result.stdout + result.stderr
+    assert "'both accept'" in result.stdout and "'both reject'" in result.stdout

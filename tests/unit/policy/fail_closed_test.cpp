@@ -39,7 +39,7 @@ TEST(FailClosedTest, skipped_statement_hides_no_other_command) {
   }
   expect_load_error(make_commands("add rule inet t i meta mark 1 flush ruleset\n"), "'flush'");
   EXPECT_NO_THROW(check_policy(make_commands(
-      "add rule inet t i meta mark 1 ip saddr @table log prefix \"rule (\" # chain {\n")));
+      "add rule inet t i meta mark 1 ip saddr @tables log prefix \"rule (\" # chain {\n")));
 }
 
 TEST(FailClosedTest, forward_chain_with_a_wrong_type_line_is_not_skipped) {

@@ -46,10 +46,10 @@ TEST(PolicySourceTest, large_set_in_any_notation_is_stored_and_rules_keep_their_
            make_block_list_text(100'000),
            declaration + format_prefixes("add element inet t blocked {{ {} }} # feed\n", 100'000) +
                rules,
-           fmt::format("define list = {}\n{}add element inet t blocked $list\n{}", list,
+           fmt::format("define feed = {}\n{}add element inet t blocked $feed\n{}", list,
                        declaration, rules),
-           fmt::format("define list = {}\n", list) +
-               make_policy_text("ip saddr { 1.1.1.1, $list } drop\naccept"),
+           fmt::format("define feed = {}\n", list) +
+               make_policy_text("ip saddr { 1.1.1.1, $feed } drop\naccept"),
            make_policy_text(fmt::format("ip saddr {} drop\naccept", list)),
        }) {
     const auto [source, policy] = check_policy(text);
