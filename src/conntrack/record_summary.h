@@ -23,6 +23,8 @@ struct RecordSummary {
   /// Bits of `status`.
   static constexpr std::uint8_t kReplySeenFlag = 1;
   static constexpr std::uint8_t kAssuredFlag = 2;
+  /// See RecordValue::kAuthenticatedFlag.
+  static constexpr std::uint8_t kAuthenticatedFlag = 4;
 
   /// An IPv4 address occupies the first 4 bytes.
   Ipv6Address source_address{};
@@ -155,6 +157,7 @@ RecordSummary summarize_record(const Entry<Address>& entry, const Timeouts& time
     summary.status = RecordSummary::kReplySeenFlag |
                      (is_assured(key, value) && !is_ambiguous ? RecordSummary::kAssuredFlag : 0);
   }
+  summary.status |= value.is_authenticated() ? RecordSummary::kAuthenticatedFlag : 0;
   if (is_sctp_state(value.state)) {
     summary.state = make_record_state(get_sctp_state(value.state));
   } else if (value.state == RecordState::kUnreplied && key.protocol == ip_protocol::kTcp) {

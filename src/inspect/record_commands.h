@@ -6,6 +6,7 @@
 
 #include "conntrack/loaded_record.h"
 #include "flowring/client.h"
+#include "packet/packet_kind.h"
 
 namespace flowring {
 
@@ -25,6 +26,7 @@ auto visit_descriptor(const RecordSummary& record, PacketKind kind, Visitor&& vi
         0};
     std::memcpy(&descriptor.source_address, &record.source_address, sizeof(Address));
     std::memcpy(&descriptor.destination_address, &record.destination_address, sizeof(Address));
+    set_kind(descriptor, kind, (record.status & RecordSummary::kAuthenticatedFlag) != 0);
     return descriptor;
   };
   return record.ip_version == 4 ? visit(make_descriptor(Ipv4Address{}))

@@ -209,6 +209,10 @@ std::string_view RecordFormatter::format_records(
     if (record.device_path_id < device_fields_.size()) {
       line.append_parts(device_fields_[record.device_path_id]);
     }
+    if ((record.status & RecordSummary::kAuthenticatedFlag) != 0) [[unlikely]] {
+      const std::string_view text = format_.is_command ? " # ah=1" : " ah=1";
+      line.append_parts(format_.is_json ? std::string_view(R"(,"ah":1)") : text);
+    }
     if (format_.is_json) {
       line.append_parts("}");
     }

@@ -35,6 +35,7 @@ enum Field : std::uint8_t {
   kInputGroup,
   kOutputName,
   kOutputGroup,
+  kAuthenticationHeader,
   kIgnored,
 };
 
@@ -83,10 +84,12 @@ constexpr NamedValue kListingFields[] = {
     {"zone-orig=", kZone},    {"zone-reply=", kZone},
 };
 
-constexpr NamedValue kDeviceFields[] = {{"iifname=", kInputName},
+/// What rules saw of the first packet besides its tuple.
+constexpr NamedValue kOpenerFields[] = {{"iifname=", kInputName},
                                         {"iifgroup=", kInputGroup},
                                         {"oifname=", kOutputName},
-                                        {"oifgroup=", kOutputGroup}};
+                                        {"oifgroup=", kOutputGroup},
+                                        {"ah=", kAuthenticationHeader}};
 
 constexpr NamedValue kJsonFields[] = {
     {"source_address", kSource},
@@ -104,6 +107,7 @@ constexpr NamedValue kJsonFields[] = {
     {"iifgroup", kInputGroup},
     {"oifname", kOutputName},
     {"oifgroup", kOutputGroup},
+    {"ah", kAuthenticationHeader},
 };
 
 constexpr NamedValue kCommandNames[] = {{"-A", RecordEvent::kNone},
@@ -182,10 +186,10 @@ class RecordBuilder {
     }
   }
 
-  /// Only the words that name devices count.
+  /// Only the words of kOpenerFields count.
   void add_comment(std::string_view comment) {
     for (std::string_view word = take_word(comment); !word.empty(); word = take_word(comment)) {
-      add_device_word(word);
+      add_opener_word(word);
     }
   }
 
@@ -240,6 +244,11 @@ class RecordBuilder {
       get_state(record).check_condition(record.state != RecordState::kEmpty,
                                         "is not the state of a connection");
     }
+    const Argument ah{"ah", texts_[kAuthenticationHeader]};
+    if (has_field(kAuthenticationHeader) && ah.parse_number(1) != 0) {
+      ah.check_condition(record.ip_version == 6, "requires IPv6 addresses");
+      record.status |= RecordSummary::kAuthenticatedFlag;
+    }
     return record;
   }
 
@@ -255,8 +264,8 @@ class RecordBuilder {
     return {name, texts_[field]};
   }
 
-  void add_device_word(std::string_view word) {
-    if (const NamedValue* field = find_prefix_field(kDeviceFields, word)) {
+  void add_opener_word(std::string_view word) {
+    if (const NamedValue* field = find_prefix_field(kOpenerFields, word)) {
       texts_[field->value] = word.substr(field->name.size());
       Argument{"word", word}.check_condition(has_field(field->value), "requires a value");
     }
@@ -276,7 +285,7 @@ class RecordBuilder {
     } else if (!has_field(kSource)) {
       texts_[word[0] <= '9' ? kTimeout : kState] = word;
     } else {
-      add_device_word(word);
+      add_opener_word(word);
     }
   }
 

@@ -48,3 +48,18 @@ def test_policy_load_sees_the_header_of_the_first_packet_after_a_move(cluster):
                f"{INSIDE} ct zone 2-3 udp dport 443 accept")
     assert [replay_packets(cluster, [REPLY], "--zone", zone)[0] for zone in range(4)] == [
         DENIED, ESTABLISHED, ESTABLISHED, DENIED]
+
+
+def test_every_listing_loads_under_a_policy_that_requires_the_header(cluster, tmp_path):
+    load_rules(cluster, ESTABLISHED_RULE, f"{INSIDE} meta l4proto ah accept")
+    assert replay_packets(cluster, [AH_QUERY], "--iifname=lan") == [NEW]
+    path = tmp_path / "listing"
+    for options in [("--json",), ("-o", "save"), ()]:
+        listing = cluster.run("conntrack", "-L", *options).stdout
+        path.write_text(listing)
+        cluster.run("conntrack", "-F")
+        cluster.run("conntrack", "--load-file", path)
+        assert replay_packets(cluster, [AH_REPLY]) == [ESTABLISHED]
+    for old, new, message in [(" ah=1", "", "the policy denies"), ("ah=1", "ah=2", "ah '2'")]:
+        path.write_text(listing.replace(old, new))
+        assert message in cluster.run_failing("conntrack", "--load-file", path)
