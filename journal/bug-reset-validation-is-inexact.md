@@ -1,5 +1,7 @@
 # RST validation is weaker than Linux's
 
+Superseded by [reset-limits.md](reset-limits.md), which fixes the stale RST and bounds the other two cases.
+
 **Found by** an independent audit, and comparisons with the kernel. [reset-validation.md](reset-validation.md) has the earlier designs.
 
 ## After a failover: open

@@ -1,5 +1,7 @@
 # RST validation across a change of owner
 
+[reset-limits.md](reset-limits.md) supersedes "Why the last cases remain", and what closes in the 120 s after a failover.
+
 ## Problem
 
 An RST is compared with its receiver's highest acknowledgement number, `max_ack`. Only the owner had it, so a new

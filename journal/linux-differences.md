@@ -1,0 +1,92 @@
+# Which differences from Linux remain
+
+## Problem
+
+The manual listed 23 differences from Linux as if listing them made them harmless. Two timed captures showed otherwise:
+`meta l4proto ah drop` accepted IPv6 AH, and a WireGuard tunnel on port 53 lost its record. So each row was decided again:
+it goes if it passes a packet that the policy denies or breaks a working connection, unless the load forbids that.
+
+The evidence is the kernel's source (`nf_conntrack_proto_{tcp,udp,sctp}.c`, `nft_set_pktinfo_ipv6`, `ipv6_find_hdr`) and the verdicts of Linux 7.3.
+Record counts are computed for the brief's 150 M records and the generator's mix: each second 900,000 TCP connections and 600,000 DNS exchanges.
+
+## Verdicts
+
+| Row | Decision | Why |
+|---|---|---|
+| IPv6 authentication header | **Removed** | [Below](#ipv6-authentication-header) |
+| An SCTP HEARTBEAT with data needs a known tag | **Removed** | A path whose HEARTBEAT ACK was lost dropped data that Linux passes. The bundle has a kind that can teach a tag, but not contradict one |
+| Other SCTP bundles | Kept | Of 20,000 random pairs of chunks, 355 pass only here. Each is a SHUTDOWN ACK or a heartbeat chunk that Linux passes alone, and the policy still decides a first one. 1,004 pass only in Linux: each has a wrong or unknown tag or no record, and none has DATA |
+| SCTP chunks with the tag 0 and no record | Kept | No association has that tag, so no connection is lost |
+| A handshake that reuses a record from the other side, or through other devices | Kept | It is dropped only if the policy denies it. Here Linux passes the denied packet |
+| Checksums of TCP and SCTP data | Kept | The connection is admitted, and the receiver discards the packet. Verifying means reading every payload at 300 M packets/s |
+| An ACK of data that the firewall never saw | Kept | It takes a forged ACK, or a handshake that the firewall missed. See [reset-limits.md](reset-limits.md) |
+| A right RST at the segment end closes, or passes (two rows) | Kept | The RST is right, and Linux is the one that errs |
+| An inexact or wrong RST shortens no timeout (two rows) | Kept | The connection is alive. Linux ends it after 300 s or 10 s of silence |
+| A server's wrong RST in `SYN_RECV` | Kept | Kernels disagree, and here it ends nothing |
+| SYN and SYN-ACK on an open connection | Kept | Equal verdicts, and a longer timeout |
+
+Of 160,124 packets of lossy connections on reused tuples, 36 differ from Linux (43 if each flow is replayed in two parts), and 7 are dropped only here.
+In each of those 4 flows, a host answers a SYN or SYN-ACK that the firewall has not seen, which Linux drops too on an unused tuple.
+The two rows on fragments are decided with the fragments.
+
+## Timeouts
+
+| Row | Decision | Why |
+|---|---|---|
+| UDP to port 53 | **Removed**, except for one answered query | [Below](#udp-to-port-53). 30 s for those would add 12 M records |
+| Picked up and unreplied, 240 s against 300 s | **Removed** | It has its own setting. The unconfirmed quota bounds these records |
+| `LAST_ACK` and `TIME_WAIT`, 10 s against 30 s and 120 s | **Removed** for a host that retransmits | [Below](#retransmissions-after-both-fins). 120 s for every close would add 99 M records |
+| `SYN_SENT` and `SYN_RECV`, 10 s against 120 s and 60 s | Kept | The brief's flood of 5 M SYNs a second would ask for 300 M to 600 M records. A retransmitted SYN opens the record again. A SYN-ACK is dropped only once five in a row were lost |
+| `ESTABLISHED`, 7,440 s against 5 days | Kept | It ends a connection that is silent for over two hours. But if 0.04% of the connections vanish without a close, 5 days fill the table. It is the minimum of RFC 5382, and a per-port timeout raises it |
+| Unacknowledged data, `FIN_WAIT`, `CLOSE_WAIT`, replied UDP, GRE | Kept | Longer than in Linux, so an admitted connection merely survives a longer silence |
+
+## IPv6 authentication header
+
+Conntrack skips AH and tracks the inner protocol. nftables stops at AH, so rules see protocol 51.
+
+| Option | Outcome |
+|---|---|
+| Track protocol 51 by addresses, as in IPv4 | One answered packet makes every port of that host `established`, which passes packets that Linux denies |
+| Make the header part of the key | Breaks a flow with AH in one direction, and no record that Linux lists matches |
+| A new kind, with the real one in `Descriptor::reserved` | Every reader of a kind must unwrap it, and an SCTP INIT ACK needs all of that field |
+| **The top bit of the descriptor's kind, a bit of the request's format, and a bit of the record** | No documented kind has that bit, so existing programs are unaffected |
+
+Such a request is full, so the vector kernel never sees it as steady and has no new instruction. A record that AH opened is never steady, because the
+filter of a policy change speaks only for the first packet. Listings show the bit, since an upgrade would otherwise reject these records.
+
+A wrong guess: the first comparison gave each direction of an SCTP flow the header independently, and differed. That was the row on handshakes from the other side.
+
+## UDP to port 53
+
+Linux gives every UDP flow 30 s, and 120 s from a packet that follows the first reply and comes over 2 s after the first packet.
+
+| Option | Outcome |
+|---|---|
+| 120 s from the third packet | A resolver that sends A and AAAA from one socket has four packets: up to 72 M records instead of 6 M |
+| 10 s until a packet comes after 2 s | A WireGuard handshake of three packets and its keepalive after 25 s never get there |
+| **10 s from the first reply until a further packet; otherwise as Linux** | One answered query has its two writes as before. Those four packets get 30 s, as in Linux |
+
+The record has no start time, and one would need conversion between the cards' clocks. It adds up its idle times instead, in an unused acknowledgement number.
+After a failover that sum may be too low, so a restarted timer counts as over 2 s. The two later stages are replicated flags, and the last takes the steady path.
+
+What remains is a flow that is silent for 10 s after exactly one exchange. Nothing distinguishes it from DNS. `udp_port_53_timeout_ms` covers it.
+
+## Retransmissions after both FINs
+
+A client that has half-closed can still lack the end of the response. In a radio outage the server's interval doubles, and at 12.8 s the record was gone,
+so the transfer hung. Linux's 30 s for `LAST_ACK` alone would not help, because any ACK or data segment leads to `TIME_WAIT`.
+
+A doubling interval that exceeds 10 s has first been between 5 and 10 s. So a segment after 3 s of silence gives the record the half-closed timeout.
+If 1% of the closes have one, that is 2 M records. A close without loss has none.
+
+## Cost
+
+Instructions by callgrind, for each change against its parent. The first three columns are all of a connection's calls of `decide_packet`, for IPv4.
+
+| Change | TCP, 7 packets (2,347 before) | DNS exchange (558) | Other UDP exchange (555) | Hashing, per IPv4 / IPv6 packet |
+|---|---|---|---|---|
+| Authentication header | +39 | +7 | +10 | -2.4 / -0.4 |
+| Port 53 | +10 | +49 | +24 | 0 |
+| Late segments, SCTP and [the RST rule](reset-limits.md) together | +28 | +1 | +1 | 0 |
+
+The hasher tests the new bit in the comparison that finds ICMP, and unrolling that loop more than pays for it. Callgrind runs its 128-bit code; the loop is the same with AVX-512.
