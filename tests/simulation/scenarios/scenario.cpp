@@ -2,8 +2,6 @@
 
 #include "service/partition/partition_store.h"
 
-#include "service/partition/partition_store.h"
-
 namespace flowring::simulation {
 namespace {
 
