@@ -1,6 +1,8 @@
 # A cancelled download lost frames in a failover
 
-**Open. Found by** an independent test of the bridge.
+Fixed by [resent-packets.md](resent-packets.md), which logs ignored RSTs and removes the client's sequencer. Both tests now pass.
+
+**Found by** an independent test of the bridge.
 
 **Symptom.** Linux clients closed downloads early while a service card paused. In 6 of 16 pauses, 33 to 155 frames got `timeout`.
 

@@ -1,5 +1,7 @@
 # One client's packet rate fell to about 40%
 
+Superseded in part by [resent-packets.md](resent-packets.md), which removes the client's sequencer.
+
 **Open. Found by** an independent comparison with the previous release.
 
 **Symptom.** With 3 + 1 cards on four shared CPUs, `generate --packet-rate max --workers 1` reached 6.6 to 13.6 M packets/s, against 17.3 to 29.6 before.

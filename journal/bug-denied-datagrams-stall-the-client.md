@@ -1,5 +1,7 @@
 # Denied datagrams of alternating direction stalled the client
 
+Superseded in part by [resent-packets.md](resent-packets.md), which removes the client's sequencer.
+
 **Found by** an independent test of the clients.
 
 **Symptom.** Under 3 M denied datagrams a second on one tuple, A to B and B to A in turn, the client's thread fell about 100 ms behind its input. In one direction it fell 2 ms behind.

@@ -1,5 +1,7 @@
 # A re-sent packet changed its verdict, or ended the tuple's next connection
 
+Superseded in part by [resent-packets.md](resent-packets.md), which removes the client's sequencer.
+
 **Found by** independent tests of the data path and of the clients.
 
 **Symptoms.**

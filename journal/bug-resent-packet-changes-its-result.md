@@ -1,5 +1,7 @@
 # A re-sent packet could act twice, not at all, or with another verdict
 
+Superseded in part by [resent-packets.md](resent-packets.md), which removes the client's sequencer.
+
 **Found by** independent tests of [the earlier fixes](bug-resent-packet-acts-twice.md), and by simulator seeds 917 and 9001319.
 
 **Symptoms.** Each needs a card's failure between two attempts.

@@ -29,4 +29,9 @@ The mutation `merge_gap` removes the rule.
 
 ## Seed 52053979
 
-Open. `resent_packets_of_rare_schedules_keep_their_verdicts` is expected to fail.
+**Cause.** It has one failure. A datagram only read. 1 ms later another ingress deleted the record, and a later datagram of the first ingress created it again. The
+owner looked behind a write of another ingress only if its clock proved, with a margin of 4 ms, that this write had followed the submission.
+
+**Fix.** [The reverse assignment](resent-packets.md), which uses no clock.
+
+**Test.** `it_keeps_its_verdict_before_the_deletion_of_another_ingress`.

@@ -1,5 +1,7 @@
 # The re-sent datagrams of one flow took quadratic time
 
+Superseded in part by [resent-packets.md](resent-packets.md), which removes the client's sequencer.
+
 **Found by** an independent test of [rule 18](bug-resent-packet-changes-its-result.md), which caused it.
 
 **Symptom.** An interface card was killed with 60,000 packets of one saved UDP flow pending. The last verdict took 420 to 780 ms, instead of 50 to 60.

@@ -1,5 +1,7 @@
 # A re-sent SCTP payload was verified by later tags
 
+Superseded in part by [resent-packets.md](resent-packets.md), which removes the client's sequencer.
+
 **Found by** an independent check of concurrent clients under cuts.
 
 **Symptom.** A payload between an INIT and its INIT ACK is invalid. Re-sent after a failure, it got `accept new`, which no state gives it.

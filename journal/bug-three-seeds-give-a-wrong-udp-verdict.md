@@ -1,5 +1,7 @@
 # Three seeds gave a wrong UDP verdict
 
+Superseded in part by [resent-packets.md](resent-packets.md), which removes the client's sequencer.
+
 **Found by** `simulator --seed 31000000 --count 20000` at f54785a. The checker was right in all three.
 
 ## Seeds 31008992 and 31010957

@@ -29,7 +29,7 @@ enum class PacketKind : std::uint8_t {
   kDeleteRecord,
   kTruncated,      ///< Like kInvalid, but the packet ends before its ports or its ICMP type.
   kSctpInit,       ///< May create a record. `sequence` is the initiate tag.
-  kSctpInitAck,    ///< `sequence` is the initiate tag.
+  kSctpInitAck,    ///< As kSctpTaggedInitAck, without a check of the verification tag.
   kSctpHeartbeat,  ///< HEARTBEAT or HEARTBEAT ACK, whichever the record expects.
   kSctpData,       ///< COOKIE ECHO or COOKIE ACK if the record expects one, else kSctpPayload.
   kSctpReflected,  ///< ABORT with the tag of the opposite direction.
@@ -40,13 +40,15 @@ enum class PacketKind : std::uint8_t {
   kSctpShutdownAck,
   kSctpShutdownComplete,
   kSctpReflectedShutdownComplete,
-  kSctpTagLookup,  ///< Step 1 of an INIT ACK: is `sequence` the verification tag of its record?
+  kSctpTagLookup,  ///< Not a packet: is `sequence` the verification tag of the tuple's record?
   /// Not a packet: creates the record that `sequence` encodes, if the policy admits its tuple. The
   /// verdict is (accept, new), or (accept, established) if the record existed.
   kLoadRecord,
   /// An RST whose sequence number is the highest segment end that its sender has sent.
   kTcpRstAtSegmentEnd,
-  kSctpBundledHeartbeat = 31,  ///< The chunks of kSctpPayload, and a HEARTBEAT.
+  /// An INIT ACK. `sequence` is the initiate tag, and `reserved` the verification tag.
+  kSctpTaggedInitAck,
+  kSctpBundledHeartbeat,  ///< The chunks of kSctpPayload, and a HEARTBEAT.
 
   // A kind is interpreted together with its protocol, so these share the values of similar ones.
   kSctpShutdown = kTcpFin,
@@ -81,7 +83,7 @@ struct Descriptor {
   /// SCTP: the verification tag.
   /// kRelatedLookup of ICMP: 1 if the quoted packet is a reply, otherwise 0.
   std::uint32_t sequence;
-  /// Ignored.
+  /// Ignored, unless the comment of `kind` names it.
   std::uint32_t reserved;
 };
 

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <array>
-#include <deque>
 #include <span>
 #include <vector>
 
@@ -9,13 +8,11 @@
 
 #include "base/fifo.h"
 #include "client/card_directory.h"
-#include "client/connection_sequencer.h"
 #include "client/embedded_card.h"
 #include "client/fragment_tracker.h"
 #include "client/packet_batch.h"
 #include "flowring/descriptor.h"
 #include "flowring/packet_result.h"
-#include "packet/flow_hasher.h"
 #include "packet/packet_parser.h"
 #include "wire/state_machine.h"
 
@@ -29,8 +26,7 @@ struct ClientCoreConfig {
   std::string preferred_host{};
   /// If set, the client steers its own packets whenever it can.
   std::optional<EmbeddedCardConfig> embedded_card{};
-  /// See FragmentTracker. It also seeds the hash of connections and the PacketNumbers, so each
-  /// client needs its own.
+  /// See FragmentTracker. It also seeds the PacketNumbers, so each client needs its own.
   std::uint64_t nonce_seed = 0;
 };
 
@@ -122,21 +118,15 @@ class ClientCore final : public StateMachine,
     std::uint16_t device_path_index;
     /// See PacketBatch::submission_time.
     TimePoint submission_time;
-    bool is_single_attempt = false;
   };
 
-  /// Also a packet that waits in `sequencer_`.
   struct MultiStepPacket {
     AnyPacketSteps steps;
     std::uint64_t packet_id;
     BatchAttributes attributes;
     /// `packet_id` is a request id of `fragments_`.
     bool is_fragment_request = false;
-    ConnectionSequencer::ConnectionKey connection_key = ConnectionSequencer::kNoConnection;
   };
-
-  /// By offset: for a step, its key of `multi_step_packets_`, and otherwise the ConnectionKey.
-  using PacketKeys = std::array<std::uint64_t, PacketBatch::kCapacity>;
 
   // client_core.cpp: submission and verdicts.
   bool has_room() const;
@@ -154,12 +144,11 @@ class ClientCore final : public StateMachine,
   template <typename Address>
   std::size_t append_descriptors(BatchAttributes attributes,
                                  std::span<const Descriptor<Address>> descriptors,
-                                 const std::uint64_t* keys, std::uint64_t first_packet_id,
-                                 bool is_step);
+                                 std::uint64_t first_packet_id, bool is_step);
   template <typename Address>
   std::size_t route_descriptors(std::size_t ingress_index,
                                 std::span<const Descriptor<Address>> descriptors,
-                                const std::uint64_t* keys, std::uint64_t first_packet_id);
+                                std::uint64_t first_packet_id);
   Ingress& find_or_add_ingress(std::size_t ingress_index);
   std::uint32_t allocate_batch(BatchAttributes attributes, bool is_ipv6);
   std::uint32_t open_batch(BatchAttributes attributes, bool is_ipv6);
@@ -178,11 +167,9 @@ class ClientCore final : public StateMachine,
     result_count_ += std::popcount(group.packet_mask);
   }
 
-  // client_core_steps.cpp: packets that wait for their connection, or take several steps.
+  // client_core_steps.cpp: packets that take several steps.
   void start_steps(const MultiStepPacket& packet);
-  void start_steps(const MultiStepPacket& packet, ConnectionSequencer::Access access);
   void finish_steps(std::uint64_t step_key, Verdict verdict);
-  void expire_waiting_packets();
   /// Must follow add_results() before the next submit().
   void advance_steps();
 
@@ -206,11 +193,6 @@ class ClientCore final : public StateMachine,
   std::size_t pending_count_ = 0;
   std::uint16_t selected_path_index_ = 0;
   BatchPool<PacketBatch> pool_;
-  /// By batch index.
-  std::deque<PacketKeys> packet_keys_;
-  /// Gives the keys of `sequencer_`.
-  FlowHasher hasher_;
-  ConnectionSequencer sequencer_;
   CardDirectory directory_;
   std::optional<EmbeddedCardConfig> embedded_config_;
   /// Created once a standalone card has named the controllers.

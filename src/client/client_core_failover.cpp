@@ -72,24 +72,12 @@ void ClientCore::handle_session_loss(const IngressSession& session) {
 
 void ClientCore::resend_batch(std::uint32_t batch_index) {
   PacketBatch& batch = pool_.get_batch(batch_index);
-  if (batch.is_single_attempt) {
-    add_results(batch_index, batch.pending_mask,
-                make_verdict(Action::kTimeout, Reason::kUnavailable));
-    --ingresses_[batch.ingress_index].sent_batch_count;
-    pool_.release_batch(batch_index);
-    return;
-  }
-  PacketKeys& keys = packet_keys_[batch_index];
-  std::size_t pending_count = 0;
-  for (std::uint64_t mask = batch.pending_mask; mask != 0; mask &= mask - 1) {
-    keys[pending_count++] = keys[std::countr_zero(mask)];
-  }
   // The embedded card knows which of its packets had no effect, and has marked the others.
   if (batch.session != embedded_card_.get()) {
     batch.mark_resent(batch.pending_mask);
   }
   batch.prepare_resend();
-  resent_count_ += pending_count;
+  resent_count_ += batch.count;
   requeue_batch(batch_index);
 }
 
@@ -105,9 +93,12 @@ void ClientCore::update_probed_cards(const CardSession& session, TimePoint now) 
 
 void ClientCore::requeue_rejected_batches(CardSession& session, std::uint32_t first_sequence) {
   for (std::uint32_t batch_index = 0; batch_index < pool_.get_batches().size(); ++batch_index) {
-    const PacketBatch& batch = pool_.get_batch(batch_index);
+    PacketBatch& batch = pool_.get_batch(batch_index);
     if (batch.session == &session &&
         static_cast<std::int32_t>(batch.batch_sequence - first_sequence) >= 0) {
+      if (!batch.is_resent) {
+        batch.first_send_time = TimePoint::max();  // A rejected attempt has no result to look for.
+      }
       session.end_batch();
       requeue_batch(batch_index);
     }
@@ -136,9 +127,6 @@ void ClientCore::process_tick(TimePoint now) {
       std::min(now - std::min(now, last_tick_time_), directory_.get_view().suspicion_timeout);
   last_tick_time_ = now;
   polling_time_ += elapsed;
-  if (sequencer_.has_waiting_packets()) {
-    expire_waiting_packets();
-  }
   directory_.process_tick(elapsed, is_steering_, now);
   for (const std::size_t ingress_index : active_indexes_) {
     expire_queued_batches(ingresses_[ingress_index]);

@@ -73,7 +73,7 @@ class EmbeddedCard final : public IngressSession,
   /// The caller applies these groups, and then clears them.
   std::vector<VerdictGroup>& get_verdicts() { return verdicts_; }
   /// Adds the verdicts that wait for the rest of their batch to get_verdicts().
-  void flush_all_verdicts() { router_.flush_verdicts(TimePoint::max()); }
+  void flush_all_verdicts() { router_.flush_all_verdicts(get_router_time()); }
   /// Ends every batch, and writes its pending descriptors to its storage in `batches`. Marks
   /// those that may have had an effect as re-sent. Requires that all verdicts are flushed and
   /// applied.

@@ -12,23 +12,22 @@ std::uint8_t& PacketBatch::get_flags(std::uint32_t offset) const {
   return reinterpret_cast<std::uint8_t&>(get_packet_bytes(offset)[kind_offset]);
 }
 
-void PacketBatch::list_pending_ids() {
-  std::vector<std::uint64_t> pending_ids;
-  // A queued batch may take further packets.
-  pending_ids.reserve(session != nullptr ? std::popcount(pending_mask) : kCapacity);
-  for (std::uint64_t mask = pending_mask; mask != 0; mask &= mask - 1) {
-    pending_ids.push_back(get_packet_id(std::countr_zero(mask)));
-  }
-  packet_ids = std::move(pending_ids);
-}
-
 void PacketBatch::prepare_resend() {
-  list_pending_ids();
+  PacketBatch packed;
+  for (std::uint64_t mask = pending_mask; mask != 0; mask &= mask - 1) {
+    std::uint64_t packet_bit = mask & -mask;
+    const bool is_step = (step_mask & packet_bit) != 0;
+    const ResultGroup group = take_first_run(packet_bit, {});
+    packed.append_packets(group.first_packet_id + std::countr_zero(group.packet_mask), 1, is_step);
+  }
   pack_pending_packets(storage.get());
-  count = static_cast<std::uint16_t>(packet_ids.size());
   numbers.keep_packets(pending_mask);
-  step_mask = _pext_u64(step_mask, pending_mask);
-  pending_mask = stored_mask = make_prefix_mask(count);
+  count = packed.count;
+  step_mask = packed.step_mask;
+  first_packet_id = packed.first_packet_id;
+  run_mask = packed.run_mask;
+  run_ids = std::move(packed.run_ids);
+  pending_mask = stored_mask = packed.pending_mask;
 }
 
 void PacketBatch::mark_resent(std::uint64_t packet_mask) {

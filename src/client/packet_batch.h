@@ -6,6 +6,7 @@
 
 #include "base/bytes.h"
 #include "base/clock.h"
+#include "flowring/packet_result.h"
 #include "packet/batch_pool.h"
 #include "wire/client_messages.h"
 
@@ -21,24 +22,33 @@ struct alignas(64) PacketBatch : StoredBatch {
   /// Returns the `kind` field of a pending packet, which also holds kResentFlag.
   std::uint8_t& get_flags(std::uint32_t offset) const;
 
-  std::uint64_t get_packet_id(std::uint32_t offset) const {
-    return packet_ids.empty() ? first_packet_id + offset : packet_ids[offset];
-  }
-
-  /// Adds `added_count` packets with consecutive ids, whose descriptors the caller stores.
-  void append_packets(std::uint64_t packet_id, std::size_t added_count) {
+  /// Adds `added_count` packets with consecutive ids, whose descriptors the caller stores. The id
+  /// of a step is no packet id, so it is a run by itself.
+  void append_packets(std::uint64_t packet_id, std::size_t added_count, bool is_step = false) {
     if (count == 0) {
       first_packet_id = packet_id;
-    } else if (!packet_ids.empty() || packet_id != first_packet_id + count) {
-      if (packet_ids.empty()) {
-        list_pending_ids();
-      }
-      for (std::size_t index = 0; index < added_count; ++index) {
-        packet_ids.push_back(packet_id + index);
-      }
+    } else if (packet_id != next_packet_id || is_step || step_mask >> (count - 1) != 0) {
+      run_mask |= std::uint64_t{1} << count;
+      run_ids.push_back(packet_id);
     }
+    step_mask |= static_cast<std::uint64_t>(is_step) << count;
+    next_packet_id = packet_id + added_count;
     count = static_cast<std::uint16_t>(count + added_count);
     pending_mask = make_prefix_mask(count);
+  }
+
+  /// Removes the packets of one run of consecutive ids from `packet_mask`, which must not be 0, and
+  /// returns them.
+  ResultGroup take_first_run(std::uint64_t& packet_mask, Verdict verdict) const {
+    const std::uint64_t started_mask = run_mask & (packet_mask ^ (packet_mask - 1));
+    const std::uint64_t later_mask = run_mask ^ started_mask;
+    const std::uint64_t taken_mask = packet_mask & ~later_mask & (later_mask - 1);
+    packet_mask ^= taken_mask;
+    if (started_mask == 0) {
+      return {first_packet_id, taken_mask, verdict};
+    }
+    return {run_ids[std::popcount(started_mask) - 1],
+            taken_mask >> (std::bit_width(started_mask) - 1), verdict};
   }
 
   /// Notes that an attempt of these pending packets may have had an effect.
@@ -46,14 +56,10 @@ struct alignas(64) PacketBatch : StoredBatch {
   /// Moves the pending packets to the offsets from 0, and drops the others.
   void prepare_resend();
 
-  /// Sets `packet_ids` to the ids of the pending packets.
-  void list_pending_ids();
-
   /// Returns the fields of its ClientHeader that every kind of card reads.
   ClientHeader make_header(std::uint32_t batch_index, DevicePathId device_path_id,
                            TimePoint now) const {
-    const std::uint8_t flags = (is_ipv6() ? ClientHeader::kIpv6Flag : 0) |
-                               (is_single_attempt ? ClientHeader::kSingleAttemptFlag : 0);
+    const std::uint8_t flags = is_ipv6() ? ClientHeader::kIpv6Flag : 0;
     const std::int64_t wait_ms =
         std::chrono::floor<std::chrono::milliseconds>(now - submission_time).count();
     return {.header = {.type = MessageType::kClientPackets, .flags = flags},
@@ -77,8 +83,6 @@ struct alignas(64) PacketBatch : StoredBatch {
   void record_attempt(TimePoint now) { first_send_time = std::min(first_send_time, now); }
 
   bool is_resent = false;
-  /// See ClientHeader::kSingleAttemptFlag.
-  bool is_single_attempt = false;
   /// If false, `storage` is only reserved, and the embedded card has the packets.
   bool has_descriptors = true;
   std::uint16_t count = 0;
@@ -87,8 +91,11 @@ struct alignas(64) PacketBatch : StoredBatch {
   /// The session that was sent the batch; nullptr while it is queued or unused.
   IngressSession* session = nullptr;
   std::uint64_t first_packet_id = 0;
-  /// By offset. Empty while the ids are consecutive from `first_packet_id`.
-  std::vector<std::uint64_t> packet_ids;
+  /// Follows the id of the last packet.
+  std::uint64_t next_packet_id = 0;
+  /// The packets that start a further run of consecutive ids, and their ids.
+  std::uint64_t run_mask = 0;
+  std::vector<std::uint64_t> run_ids;
   /// On the client's polling clock. Unique, so it also gives the submission order.
   Duration queueing_start_time{};
   /// When the application submitted its packets, within 1 ms. No record is idle for them since.

@@ -26,6 +26,7 @@ bool is_flow_packet(PacketKind kind, std::uint8_t protocol) {
       return kind == PacketKind::kData || kind == PacketKind::kSctpShutdown ||
              kind == PacketKind::kSctpAbort || kind == PacketKind::kSctpHeartbeatRequest ||
              kind == PacketKind::kSctpHeartbeatAck || kind == PacketKind::kSctpBundledHeartbeat ||
+             kind == PacketKind::kSctpTaggedInitAck ||
              (kind >= PacketKind::kSctpInit && kind < PacketKind::kSctpTagLookup);
     default:
       return kind == PacketKind::kData;
@@ -57,7 +58,8 @@ class PacketDecider {
   PacketDecider(const Request<Address>& request, const TrackerRules& rules, std::uint32_t now_ms,
                 DevicePathId path_id, Decision& decision, std::uint32_t wait_ms = 0)
       : key_(request.key),
-        event_{request.get_kind(), request.is_reversed(), request.is_resent(), request.sequence},
+        event_{request.get_kind(), request.is_reversed(), request.is_resent(), request.sequence,
+               request.extension},
         is_authenticated_(kIsIpv6<Address> && request.is_authenticated),
         rules_(rules),
         now_ms_(now_ms),

@@ -15,6 +15,7 @@ struct PacketEvent {
   bool is_reversed;
   bool is_resent;
   std::uint32_t sequence;
+  std::uint32_t extension = 0;
 };
 
 enum class TransitionResult : std::uint8_t {
@@ -43,7 +44,7 @@ constexpr bool is_handshake_packet(PacketKind kind) {
   return kind == PacketKind::kTcpSyn || kind == PacketKind::kTcpSynAck ||
          kind == PacketKind::kSctpInit || kind == PacketKind::kSctpTagLookup ||
          kind == PacketKind::kSctpInitAck || kind == PacketKind::kSctpCookieEcho ||
-         kind == PacketKind::kSctpCookieAck;
+         kind == PacketKind::kSctpCookieAck || kind == PacketKind::kSctpTaggedInitAck;
 }
 
 constexpr bool is_closing_packet(PacketKind kind) {

@@ -98,7 +98,7 @@ class SctpTransition {
       return own_tag_ == 0 || own_tag_ == event_.sequence ? kSctpHeartbeatRequest : kSctpPayload;
     }
     if (event_.kind != kSctpData) {
-      return event_.kind;
+      return event_.kind == kSctpTaggedInitAck ? kSctpInitAck : event_.kind;
     }
     if (state_ == kCookieWait) {
       return kSctpCookieEcho;
@@ -196,6 +196,11 @@ class SctpTransition {
 }  // namespace
 
 TransitionResult apply_sctp_packet(RecordValue& value, const PacketEvent& event) {
+  if (event.kind == kSctpTaggedInitAck &&
+      !has_valid_sctp_tag(value,
+                          {event.kind, event.is_reversed, event.is_resent, event.extension})) {
+    return TransitionResult::kInvalid;
+  }
   return SctpTransition(value, event).apply_packet();
 }
 

@@ -13,6 +13,17 @@ constexpr std::size_t kMaxGroupsPerMessage =
 /// The client library never has more packets pending, so such a peer is not reading its verdicts.
 constexpr std::size_t kMaxSessionPendingCount = std::size_t{1} << 24U;
 
+/// Returns how many of `groups` the next message takes. Rule 17: those of one batch are not in the
+/// order of their packets, so they share a message.
+std::size_t count_sendable_groups(std::span<const VerdictGroup> groups) {
+  std::size_t count = std::min(groups.size(), kMaxGroupsPerMessage);
+  while (count < groups.size() && count > kMaxGroupsPerMessage - ClientHeader::kMaxCount &&
+         groups[count].batch_id == groups[count - 1].batch_id) {
+    --count;
+  }
+  return count;
+}
+
 }  // namespace
 
 void ClientSessions::publish_view(const ClusterView& view, RingVersion ring_version) {
@@ -153,7 +164,7 @@ bool ClientSessions::send_session_output(Session& session, TimePoint now) {
   }
   while (!session.verdicts.is_empty() || session.needs_rejection ||
          session.silent_tick_count >= kKeepAliveTickCount) {
-    const std::size_t count = std::min(session.verdicts.get_size(), kMaxGroupsPerMessage);
+    const std::size_t count = count_sendable_groups(session.verdicts.get_values());
     MessageHeader header{.type = MessageType::kClientVerdicts};
     header.flags = session.needs_rejection ? SessionHeader::kRejectedFlag : 0;
     const ByteSpan payload = std::as_bytes(session.verdicts.get_values().first(count));

@@ -38,6 +38,7 @@ void set_fields(ShortRequest& request, std::uint32_t sequence, std::uint8_t flag
   request.format = format | (flags & kReversed) |
                    static_cast<int>((flags & ~kReversed) != 0) * kFull |
                    static_cast<int>(sequence != 0) * kHasSequence;
+  request.verdict = {};
   request.reserved = 0;
 }
 
@@ -171,7 +172,9 @@ template <typename Address>
 Request<Address> FlowHasher::make_request(const Descriptor<Address>& descriptor) const {
   StoredRequest<Address> stored;
   make_requests<Address>({&descriptor, 1}, &stored);
-  return restore_request(stored);
+  Request<Address> request = restore_request(stored);
+  request.extension = descriptor.reserved;
+  return request;
 }
 
 template void FlowHasher::make_requests(std::span<const Ipv4Descriptor>,

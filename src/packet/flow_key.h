@@ -75,6 +75,8 @@ struct Request {
   std::uint32_t sequence;
   /// See kAuthenticationHeaderFlag.
   bool is_authenticated;
+  /// Valid only for a kind with has_extension().
+  std::uint32_t extension = 0;
 
   PacketKind get_kind() const {
     return static_cast<PacketKind>(key.flags & FlowKey<Address>::kKindMask);

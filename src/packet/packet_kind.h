@@ -40,6 +40,10 @@ constexpr bool is_lookup(PacketKind kind) {
   return kind == PacketKind::kRelatedLookup || kind == PacketKind::kSctpTagLookup;
 }
 
+/// Returns true if Descriptor::reserved is part of the packet, and becomes Request::extension.
+/// Programs may leave garbage there for every other kind.
+constexpr bool has_extension(PacketKind kind) { return kind == PacketKind::kSctpTaggedInitAck; }
+
 /// Requires a TCP packet.
 constexpr bool is_tcp_reset(PacketKind kind) {
   return kind == PacketKind::kTcpRst || kind == PacketKind::kTcpRstAck ||

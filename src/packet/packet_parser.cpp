@@ -194,10 +194,8 @@ template <typename Address>
     steps = make_error_steps(descriptor, segment.bytes.get_suffix(is_redirect ? kRedirectQuoteOffset
                                                                               : kIcmpHeaderLength));
   } else if (transport.kind == PacketKind::kSctpInitAck) {
-    // An INIT ACK has two tags, and a descriptor holds one.
-    steps.get_descriptor().kind = PacketKind::kSctpTagLookup;
-    steps.get_descriptor().sequence = read_sctp_verification_tag(segment);
-    steps.append_step(descriptor);
+    set_kind(steps.get_descriptor(), PacketKind::kSctpTaggedInitAck);
+    steps.get_descriptor().reserved = read_sctp_verification_tag(segment);
   }
   if (header.has_more_fragments) {
     steps.fragment = make_fragment_header(header);

@@ -20,7 +20,6 @@ namespace flowring {
 ///
 ///   most packets            the tuple
 ///   ICMP error              kRelatedLookup, then kRelated or kUnrelated
-///   SCTP INIT ACK           kSctpTagLookup, then kSctpInitAck, kInvalid or kUnrelated
 ///   first fragment          the steps of its datagram
 ///   later fragment          kLaterFragment, with the zone and the addresses for FragmentTracker
 template <typename Address>
@@ -71,8 +70,7 @@ class PacketSteps {
     }
     ++step_index_;
     if (action != Action::kAccept) {
-      set_kind(get_descriptor(), get_reason(verdict) == Reason::kInvalid ? PacketKind::kInvalid
-                                                                         : PacketKind::kUnrelated);
+      set_kind(get_descriptor(), PacketKind::kUnrelated);
     }
     return std::nullopt;
   }

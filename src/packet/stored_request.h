@@ -2,6 +2,7 @@
 
 #include <cstdint>
 
+#include "flowring/verdict.h"
 #include "packet/flow_key.h"
 
 namespace flowring {
@@ -26,7 +27,9 @@ struct ShortRequest {
   /// As FlowKey::flags.
   std::uint8_t flags;
   std::uint8_t format;
-  std::uint16_t reserved;
+  /// See RequestBatch::other_mask.
+  Verdict verdict;
+  std::uint8_t reserved;
 
   void mark_resent() {
     flags |= FlowKey<Ipv4Address>::kResentFlag;

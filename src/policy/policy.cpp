@@ -23,6 +23,7 @@ struct StateHandling {
   bool can_drop = false;
   /// An earlier rule matches some of them.
   bool has_conditional_rule = false;
+  bool can_accept = false;
 };
 
 bool is_unconditional_except_state(const Rule& rule) {
@@ -32,6 +33,7 @@ bool is_unconditional_except_state(const Rule& rule) {
 
 StateHandling analyze_state(const Ruleset& ruleset, std::size_t family_index, TrackingState state) {
   bool can_drop = false;
+  bool can_accept = false;
   bool has_conditional_rule = false;
   PolicyMatch remainder{ruleset.is_accepted_by_default[family_index],
                         static_cast<std::uint32_t>(ruleset.sources.size())};
@@ -43,6 +45,7 @@ StateHandling analyze_state(const Ruleset& ruleset, std::size_t family_index, Tr
     }
     if (!is_unconditional_except_state(rule)) {
       can_drop = can_drop || rule.is_accepted == false || rule.next_index != 0;
+      can_accept = can_accept || rule.is_accepted == true || rule.next_index != 0;
       has_conditional_rule = true;
     } else if (rule.next_index != 0) {
       index = rule.next_index;
@@ -51,7 +54,8 @@ StateHandling analyze_state(const Ruleset& ruleset, std::size_t family_index, Tr
       break;
     }
   }
-  return {remainder, can_drop || !remainder.is_accepted, has_conditional_rule};
+  return {remainder, can_drop || !remainder.is_accepted, has_conditional_rule,
+          can_accept || remainder.is_accepted};
 }
 
 /// Returns the handling of IPv4 and of IPv6.
@@ -104,6 +108,8 @@ Policy::Policy(const Ruleset& ruleset)
       ruleset.rules.size() <= policy::kRulesPerWord && get_classifier_bytes() <= kMaxCachedBytes &&
       std::ranges::all_of(ruleset.rules, [](const Rule& rule) { return rule.set_tests.empty(); });
   invalid_match_ = find_constant_match(ruleset, TrackingState::kInvalid);
+  const auto [invalid_ipv4, invalid_ipv6] = analyze_state(ruleset, TrackingState::kInvalid);
+  can_accept_invalid_ = invalid_ipv4.can_accept || invalid_ipv6.can_accept;
   const auto [ipv4, ipv6] = analyze_state(ruleset, TrackingState::kEstablished);
   can_drop_established_ = ipv4.can_drop || ipv6.can_drop;
   if (ipv4.remainder.is_accepted && ipv6.remainder.is_accepted) {

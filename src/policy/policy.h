@@ -85,6 +85,8 @@ class Policy {
 
   /// The result of evaluate() for every query whose state is kInvalid, if a single rule gives it.
   const std::optional<PolicyMatch>& get_invalid_match() const { return invalid_match_; }
+  /// False if evaluate() drops every query whose state is kInvalid.
+  bool can_accept_invalid() const { return can_accept_invalid_; }
 
   /// True if the established rule decides the established packets of `query`'s tuple on every
   /// device path.
@@ -122,6 +124,7 @@ class Policy {
   std::unique_ptr<const Classifiers> classifiers_;
   std::optional<std::uint32_t> established_rule_index_;
   std::optional<PolicyMatch> invalid_match_;
+  bool can_accept_invalid_ = true;
   bool can_drop_established_ = false;
   bool filters_established_ = true;
   bool is_small_ = false;

@@ -57,7 +57,6 @@ void PacketRouter::route_packets(std::span<const Descriptor<Address>> descriptor
   RequestBatch& batch = context_.pool.get_batch(first_packet);
   batch.session_index = session_index;
   batch.batch_id = header.batch_id;
-  batch.is_single_attempt = (header.header.flags & ClientHeader::kSingleAttemptFlag) != 0;
   batch.device_path_id = header.device_path_id;
   if (header.device_path_id != 0) {
     context_.request_flags |= RequestsHeader::kDevicePathsFlag;
@@ -92,6 +91,10 @@ void PacketRouter::route_packets(std::span<const Descriptor<Address>> descriptor
   }
   batch.may_have_uncounted_packets =
       (combined_flags & FlowKey<Address>::kKindMask) >= kFirstUncountedKind;
+  if (batch.may_have_uncounted_packets) [[unlikely]] {
+    static_assert(static_cast<unsigned>(PacketKind::kSctpTaggedInitAck) >= kFirstUncountedKind);
+    context_.origins.record_extensions(first_packet, descriptors, last_arrival_time_ - Duration(1));
+  }
   if (max_link_index == kNoLink || !has_room_for_batch()) [[unlikely]] {
     admit_each_packet<Address>(requests, first_packet);
   } else {
@@ -340,13 +343,28 @@ void PacketRouter::prefetch_reply_state(std::span<const InboundMessage> messages
 /// Sending them now would decide them after later packets of their connections.
 [[gnu::noinline]] void PacketRouter::refuse_unsent_packets(ServiceLink& link,
                                                            TimePoint max_arrival_time) {
-  link.take_packets([&](PendingPacket packet, bool is_sent) {
-    const bool is_refused = !is_sent && context_.pool.get_arrival_time(packet) <= max_arrival_time;
+  const auto refuse_packet = [&](PendingPacket packet) {
+    const bool is_refused = context_.pool.get_arrival_time(packet) <= max_arrival_time;
     if (is_refused) {
       fail_packet(packet, false);
     }
     return is_refused;
-  });
+  };
+  link.take_packets(
+      [&](PendingPacket packet, bool is_sent) { return !is_sent && refuse_packet(packet); });
+  for (auto& [partition, hold] : holds_) {
+    if (&links_[hold.awaited_index] == &link) {
+      held_count_ -= std::erase_if(hold.packets, refuse_packet);
+    }
+  }
+}
+
+/// Rule 18: if no reply will show whether a later packet has overtaken `packet`, which is unsent,
+/// its next attempt must look for that packet's write.
+void PacketRouter::mark_if_overtakable(const ServiceLink& link, PendingPacket packet) {
+  if (link.may_be_overtaken(context_.pool.get_arrival_time(packet))) {
+    context_.pool.mark_resent(packet);
+  }
 }
 
 void PacketRouter::record_activity(NodeId peer) {
@@ -372,8 +390,12 @@ void PacketRouter::expire_packets(TimePoint now) {
   }
   for (ServiceLink& link : links_) {
     if (link.get_pending_count() != 0) {
-      link.take_packets(
-          [&](PendingPacket packet, bool is_sent) { return expire_packet(packet, is_sent, now); });
+      link.take_packets([&](PendingPacket packet, bool is_sent) {
+        if (!is_sent && sessions_.is_closed(context_.pool.get_batch(packet).session_index)) {
+          mark_if_overtakable(link, packet);
+        }
+        return expire_packet(packet, is_sent, now);
+      });
     }
   }
   next_expiry_time_ = std::max(next_expiry_time_, now + context_.max_hold / kExpiryScansPerMaxHold);

@@ -114,6 +114,10 @@ class PacketRouter {
   TimePoint flush_verdicts(TimePoint now) {
     return context_.pool.flush_verdicts(coalescing_limit_.get_max_age(), now);
   }
+  /// As flush_verdicts(), but keeps none for a later call.
+  void flush_all_verdicts(TimePoint now) {
+    context_.pool.flush_verdicts(now - std::max(now, last_arrival_time_), now);
+  }
   void fill_statistics(CardStatistics& statistics) const;
 
  private:
@@ -144,6 +148,7 @@ class PacketRouter {
   void prefetch_request_state(std::span<const LinkIndex> link_indexes, TimePoint now) const;
   void handle_exceptional_reply(ServiceLink& link, PendingPacket packet, Verdict verdict);
   void refuse_unsent_packets(ServiceLink& link, TimePoint max_arrival_time);
+  void mark_if_overtakable(const ServiceLink& link, PendingPacket packet);
   void steer_packet(PendingPacket packet);
   void reroute_packets();
   bool expire_packet(PendingPacket packet, bool is_sent, TimePoint now);

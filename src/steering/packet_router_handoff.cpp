@@ -99,6 +99,9 @@ bool PacketRouter::hand_off_packet(LinkIndex link_index, PendingPacket packet, b
   if (handoffs_[partition] == Handoff::kNone) {
     return false;
   }
+  if (!is_sent && handoffs_[partition] == Handoff::kResend) {
+    mark_if_overtakable(links_[link_index], packet);
+  }
   if (!is_sent || handoffs_[partition] == Handoff::kResend) {
     withdraw_packet(packet, is_sent);
     return true;
@@ -113,10 +116,6 @@ bool PacketRouter::hand_off_packet(LinkIndex link_index, PendingPacket packet, b
 }
 
 void PacketRouter::withdraw_packet(PendingPacket packet, bool may_be_applied) {
-  if (may_be_applied && context_.pool.get_batch(packet).is_single_attempt) {
-    context_.pool.finish_packet(packet, make_verdict(Action::kTimeout, Reason::kUnavailable));
-    return;
-  }
   if (may_be_applied) {
     context_.pool.mark_resent(packet);
     ++resent_count_;
@@ -180,6 +179,8 @@ void PacketRouter::reset_link(NodeId service_card) {
     withdraw_packet(packet, is_sent);
     if (is_sent) {
       end_outstanding_attempt(packet);
+    } else {
+      mark_if_overtakable(link, packet);
     }
     return true;
   });

@@ -20,6 +20,12 @@ bool awaits_replies(const RequestBatch& batch) {
          std::popcount(batch.pending_mask ^ batch.decided_mask) > ignored_count;
 }
 
+void sort_by_time(std::span<std::pair<TimePoint, PendingPacket>> entries) {
+  boost::sort::pdqsort_branchless(
+      entries.begin(), entries.end(),
+      [](const auto& left, const auto& right) { return left.first < right.first; });
+}
+
 }  // namespace
 
 static_assert(sizeof(RequestBatch) == 64);
@@ -62,8 +68,17 @@ void RequestPool::flush_group(PendingPacket packet, std::uint64_t packet_mask, V
 
 void RequestPool::flush_batch(PendingPacket packet) {
   RequestBatch& batch = get_batch(packet);
-  if (batch.other_mask != 0) {
-    flush_group(packet, batch.other_mask, batch.other_verdict);
+  const auto get_verdict = [&](std::uint64_t mask) {
+    return reinterpret_cast<const ShortRequest*>(batch.get_packet_bytes(std::countr_zero(mask)))
+        ->verdict;
+  };
+  while (batch.other_mask != 0) {
+    const Verdict verdict = get_verdict(batch.other_mask);
+    std::uint64_t packet_mask = 0;
+    for (std::uint64_t mask = batch.other_mask; mask != 0; mask &= mask - 1) {
+      packet_mask |= get_verdict(mask) == verdict ? mask & -mask : 0;
+    }
+    flush_group(packet, packet_mask, verdict);
   }
   if (batch.decided_mask != 0) {
     flush_group(packet, batch.decided_mask, RequestBatch::kCommonVerdict);
@@ -76,16 +91,36 @@ void RequestPool::flush_batch(PendingPacket packet) {
 }
 
 [[gnu::flatten]] TimePoint RequestPool::flush_verdicts(Duration max_age, TimePoint now) {
-  TimePoint next_time = TimePoint::max();
+  refusals_.advance_clock(now);
   decided_packets_.erase_if([&](PendingPacket packet) {
-    const TimePoint flush_time = get_batch(packet).arrival_time + max_age;
-    if (now < flush_time && awaits_replies(get_batch(packet))) {
-      next_time = std::min(next_time, flush_time);
+    const RequestBatch& batch = get_batch(packet);
+    if (batch.session_index >= flushed_times_.size()) [[unlikely]] {
+      flushed_times_.resize(batch.session_index + 1, TimePoint::min());
+    }
+    if (now < batch.arrival_time + max_age && awaits_replies(batch)) {
       return false;
     }
-    flush_batch(packet);
+    TimePoint& flushed_time = flushed_times_[batch.session_index];
+    flushed_time = std::max(flushed_time, batch.arrival_time);
+    flushed_batches_.emplace_back(batch.arrival_time, packet);
     return true;
   });
+  TimePoint next_time = TimePoint::max();
+  decided_packets_.erase_if([&](PendingPacket packet) {
+    const RequestBatch& batch = get_batch(packet);
+    if (batch.arrival_time > flushed_times_[batch.session_index]) {
+      next_time = std::min(next_time, batch.arrival_time + max_age);
+      return false;
+    }
+    flushed_batches_.emplace_back(batch.arrival_time, packet);
+    return true;
+  });
+  sort_by_time(flushed_batches_);
+  for (const auto& [arrival_time, packet] : flushed_batches_) {
+    flushed_times_[get_batch(packet).session_index] = TimePoint::min();
+    flush_batch(packet);
+  }
+  flushed_batches_.clear();
   return next_time;
 }
 
@@ -94,9 +129,7 @@ void RequestPool::sort_by_arrival_time(std::span<PendingPacket> packets) const {
   std::vector<std::pair<TimePoint, PendingPacket>> entries(packets.size());
   std::transform(packets.begin(), packets.end(), entries.begin(),
                  [&](PendingPacket packet) { return std::pair(get_arrival_time(packet), packet); });
-  boost::sort::pdqsort_branchless(
-      entries.begin(), entries.end(),
-      [](const auto& left, const auto& right) { return left.first < right.first; });
+  sort_by_time(entries);
   std::transform(entries.begin(), entries.end(), packets.begin(),
                  [](const auto& entry) { return entry.second; });
 }

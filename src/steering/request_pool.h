@@ -2,6 +2,8 @@
 
 #include <cstring>
 #include <span>
+#include <utility>
+#include <vector>
 
 #include "base/clock.h"
 #include "base/device_path_id.h"
@@ -9,6 +11,7 @@
 #include "packet/request_columns.h"
 #include "steering/pending_packet.h"
 #include "steering/verdict_sink.h"
+#include "wire/recent_refusals.h"
 
 namespace flowring {
 
@@ -17,18 +20,14 @@ struct alignas(64) RequestBatch : StoredBatch {
   /// Of the decided packets that are not in `other_mask`.
   static constexpr Verdict kCommonVerdict = make_verdict(Action::kAccept, Reason::kEstablished);
 
-  /// Of the packets in `other_mask`.
-  Verdict other_verdict{};
   /// If false, is_counted_packet() holds for every packet.
   bool may_have_uncounted_packets = false;
   /// How many replies were deferred. It only affects when verdicts are flushed.
   std::uint8_t deferred_count = 0;
-  /// See ClientHeader::kSingleAttemptFlag.
-  bool is_single_attempt = false;
   DevicePathId device_path_id = 0;
   /// The packets that are decided, but stay in `pending_mask` until their session has the verdict.
   std::uint64_t decided_mask = 0;
-  /// A subset of `decided_mask`.
+  /// The subset of `decided_mask` whose verdicts are in ShortRequest::verdict.
   std::uint64_t other_mask = 0;
   /// Of the packet at offset 0. Each further packet is 1 ns younger.
   TimePoint arrival_time;
@@ -65,11 +64,14 @@ class RequestPool {
   std::size_t finish_common_packets(std::span<const PendingPacket> packets,
                                     const Verdict* verdicts);
 
+  RecentRefusals& get_refusals() { return refusals_; }
   void record_deferral(PendingPacket packet) { ++get_batch(packet).deferred_count; }
 
   /// Passes verdicts to their sessions, and frees the finished batches. A large batch that awaits
-  /// further replies keeps its verdicts until `max_age`, so that they form few groups.
-  /// Returns the latest time for the next call.
+  /// further replies keeps its verdicts until `max_age`, so that they form few groups, unless a
+  /// later batch of its session passes some on. A session gets the groups in the order of their
+  /// batches, and those of one batch consecutively (rule 17). Returns the latest time for the next
+  /// call.
   TimePoint flush_verdicts(Duration max_age, TimePoint now);
 
   /// See write_request_columns().
@@ -110,6 +112,13 @@ class RequestPool {
   BatchPool<RequestBatch> batches_;
   /// One packet of each batch whose `decided_mask` is not 0.
   Fifo<PendingPacket> decided_packets_;
+  RecentRefusals refusals_;
+
+  // Used only by flush_verdicts().
+  /// The batches to flush, each with its arrival time.
+  std::vector<std::pair<TimePoint, PendingPacket>> flushed_batches_;
+  /// By session index: the latest of those times, or TimePoint::min().
+  std::vector<TimePoint> flushed_times_;
 };
 
 inline void RequestPool::finish_packet(PendingPacket packet, Verdict verdict) {
@@ -119,10 +128,8 @@ inline void RequestPool::finish_packet(PendingPacket packet, Verdict verdict) {
   }
   const std::uint64_t packet_bit = std::uint64_t{1} << packet.get_offset();
   if (verdict != RequestBatch::kCommonVerdict) {
-    if (verdict != batch.other_verdict && batch.other_mask != 0) [[unlikely]] {
-      flush_group(packet, batch.other_mask, batch.other_verdict);
-    }
-    batch.other_verdict = verdict;
+    get_request(packet).verdict = verdict;
+    refusals_.record_verdict(verdict);
     batch.other_mask |= packet_bit;
   }
   batch.decided_mask |= packet_bit;

@@ -93,6 +93,10 @@ bool ServiceLink::send_requests(Context& context, TimePoint now) {
                                 std::ranges::any_of(packets, [&](PendingPacket packet) {
                                   return context.pool.is_resent(packet);
                                 });
+  const auto get_extension = [&](PendingPacket packet) {
+    return context.origins.get_extension(packet, context.pool.get_request(packet).get_kind());
+  };
+  const bool has_extensions = context.origins.may_have_extensions(oldest_arrival_time);
   const TimePoint deadline =
       std::min(now, oldest_arrival_time) + context.omitted_time + context.max_hold;
   alignas(64) std::array<std::byte, kMaxMessageSize> message;
@@ -101,7 +105,11 @@ bool ServiceLink::send_requests(Context& context, TimePoint now) {
       .header = {.type = MessageType::kRequests,
                  .flags = static_cast<std::uint8_t>(
                      context.request_flags | (has_waits ? RequestsHeader::kWaitsFlag : 0) |
-                     (has_attempt_ages ? RequestsHeader::kAttemptAgesFlag : 0)),
+                     (has_attempt_ages ? RequestsHeader::kAttemptAgesFlag : 0) |
+                     (has_extensions ? RequestsHeader::kExtensionsFlag : 0) |
+                     (context.pool.get_refusals().has_refusal_within(context.max_hold, now)
+                          ? RequestsHeader::kRefusalFlag
+                          : 0)),
                  .fence_number = fence_number_,
                  .ring_version = context.ring_version},
       .batch_id = next_batch_id_,
@@ -114,7 +122,8 @@ bool ServiceLink::send_requests(Context& context, TimePoint now) {
   const bool has_device_paths = (context.request_flags & RequestsHeader::kDevicePathsFlag) != 0;
   const std::size_t added_size =
       sizeof(std::uint64_t) + (has_device_paths ? sizeof(DevicePathId) : 0) +
-      (has_waits ? sizeof(std::uint16_t) : 0) + (has_attempt_ages ? sizeof(std::uint16_t) : 0);
+      (has_waits ? sizeof(std::uint16_t) : 0) + (has_attempt_ages ? sizeof(std::uint16_t) : 0) +
+      (has_extensions ? sizeof(std::uint32_t) : 0);
   if (end - message.data() + packet_count * added_size > message.size()) [[unlikely]] {
     return send_batch(context, packet_count / 2, now);
   }
@@ -137,6 +146,9 @@ bool ServiceLink::send_requests(Context& context, TimePoint now) {
   }
   if (has_attempt_ages) [[unlikely]] {
     write_column(get_attempt_age_ms);
+  }
+  if (has_extensions) [[unlikely]] {
+    write_column(get_extension);
   }
   if (!context.fences.forward_fences(context.sink, node_id_, context.ring_version, process_time) ||
       !context.sink.send_message(node_id_, Channel::kData, {ByteSpan(message.data(), end)})) {

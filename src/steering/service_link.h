@@ -111,6 +111,10 @@ class alignas(64) ServiceLink {
     late_arrival_time_ = std::max(late_arrival_time_, arrival_time);
     suspend_sending();
   }
+  /// Returns true if an unsent packet may be late, and an unanswered batch may have overtaken it.
+  bool may_be_overtaken(TimePoint arrival_time) const {
+    return arrival_time <= late_arrival_time_ && !batch_sizes_.is_empty();
+  }
   /// If the batch with `verdicts` has overtaken late packets, returns their last arrival time.
   std::optional<TimePoint> take_overtaken_time(std::span<const Verdict> verdicts) {
     if (!is_suspended_ || late_arrival_time_ == TimePoint::min() || verdicts.empty() ||

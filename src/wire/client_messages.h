@@ -27,9 +27,6 @@ namespace flowring {
 struct ClientHeader {
   /// In `header.flags`: the descriptors are Ipv6Descriptor, not Ipv4Descriptor.
   static constexpr std::uint8_t kIpv6Flag = 1;
-  /// In `header.flags`: a packet that may have had an effect gets `timeout` instead of being
-  /// re-sent.
-  static constexpr std::uint8_t kSingleAttemptFlag = 2;
   static constexpr std::uint32_t kMaxCount = 64;
   static constexpr std::uint16_t kNotResent = UINT16_MAX;
 

@@ -17,7 +17,7 @@ inline constexpr Verdict kRedirectReply{0xF1};
 /// As kRedirectReply, but the attempt may have been applied, so the next one is marked re-sent.
 inline constexpr Verdict kRedirectAppliedReply{0xF2};
 /// As kRedirectReply, for each request of a batch that has missed its deadline, and for a short
-/// request whose key has.
+/// request whose key has. Later requests may overtake it.
 inline constexpr Verdict kLateReply{0xF3};
 /// As kDeferredReply, for a short IPv6 request without an entry. The interface card answers with
 /// kRemainders: a MessageHeader and any number of SplitKey.
@@ -34,9 +34,15 @@ struct RequestsHeader {
   /// A bit of `header.flags`: a std::uint16_t for each request comes next, the milliseconds from
   /// its submission in a client until the batch was sent. Otherwise all are 0.
   static constexpr std::uint8_t kWaitsFlag = 4;
-  /// A bit of `header.flags`: the message ends with another std::uint16_t for each request, the
-  /// milliseconds from its packet's first attempt at the earliest. Otherwise they equal the waits.
+  /// A bit of `header.flags`: another std::uint16_t for each request comes next, the milliseconds
+  /// from its packet's first attempt at the earliest. Otherwise they equal the waits.
   static constexpr std::uint8_t kAttemptAgesFlag = 8;
+  /// A bit of `header.flags`: the message ends with the Request::extension of each request, 4 bytes
+  /// without alignment.
+  static constexpr std::uint8_t kExtensionsFlag = 16;
+  /// A bit of `header.flags`: within `max_hold`, the interface card has ended a packet as `refused`
+  /// or `timeout` (rule 18).
+  static constexpr std::uint8_t kRefusalFlag = 32;
 
   MessageHeader header;
   /// Increases with each batch, modulo 2^32. With an index, it identifies one attempt.
@@ -44,7 +50,8 @@ struct RequestsHeader {
   std::uint16_t count = 0;
   /// The batch was sent this long after `deadline_ns` minus `max_hold`.
   std::uint16_t send_offset_ms = 0;
-  /// On the service card's clock. A batch that arrives later gets kLateReply.
+  /// On the service card's clock. A batch that arrives later gets kLateReply. One with
+  /// PeerClock::kExpiredDeadline gets kRedirectReply, because its sender lets no batch overtake it.
   std::int64_t deadline_ns = 0;
 };
 

@@ -3,6 +3,8 @@
 
 Each mutation is applied to a scratch copy of the sources, which is then built and run. Exits with
 status 1 if the unchanged sources fail, or if neither a seed nor a scenario detects a mutation.
+The unit tests of the interface card count as scenarios, because the simulator's batches are too
+small to be coalesced.
 """
 
 import argparse
@@ -52,7 +54,37 @@ MUTATIONS = {
         "service/datapath/request_executor.cpp", "!has_entry && request.is_resent()", "false"),
     "merge_gap": Edit(
         "service/replication/stream_receiver.cpp",
-        "ResultLog::add_gap(partition.get_results(), 0, now_ms);", "(void)now_ms;"),
+        "partition.get_results().add_gap(0, now_ms);", "(void)now_ms;"),
+    "previous_record": Edit(
+        "conntrack/resent_packet.h", "if (!verdict && !attempts.later_writes.empty())",
+        "if (false)"),
+    "resent_steady_packet": Edit(
+        "service/datapath/batch_processor.cpp", "& ~FlowKey<Ipv4Address>::kReversedFlag) == 0",
+        "& FlowKey<Ipv4Address>::kKindMask) == 0"),
+    "ignored_reset_write": Edit(
+        "service/datapath/request_executor.cpp",
+        "log_ignored_reset(staged.request, staged.decision);", ""),
+    "concurrent_writes": Edit(
+        "service/datapath/request_executor_resend.cpp", "writes.size() > 1 ||", ""),
+    "reverse_assignment": Edit("conntrack/resent_packet.h", "writes = writes.subspan(index);", ""),
+    "refusal_bit": Edit(
+        "service/datapath/request_executor_resend.cpp", "writes.front().follows_refusal == 0 &&",
+        ""),
+    "refusal_by_interface_card": Edit(
+        "steering/request_pool.h", "refusals_.record_verdict(verdict);", ""),
+    "waiting_verdict_order": Edit(
+        "service/replication/output_commit.cpp", "verdicts.size() > 1 &&", "false &&"),
+    "tombstone_verdict_order": Edit(
+        "service/replication/replicator.h", "return slot.value.is_live() ? bound",
+        "return true ? bound"),
+    "released_verdict_order": Edit(
+        "service/datapath/reply_writer.cpp", "reply.batch_id == batch_id &&", "false &&"),
+    "coalesced_verdict_order": Edit(
+        "steering/request_pool.cpp", "batch.arrival_time > flushed_times_[batch.session_index]",
+        "true"),
+    "flushed_batch_order": Edit("steering/request_pool.cpp", "sort_by_time(flushed_batches_);", ""),
+    "batch_in_one_message": Edit(
+        "interface/client_sessions.cpp", "while (count < groups.size() &&", "while (false &&"),
     "write_term_check": Edit(
         "service/replication/stream_receiver.cpp", "item.term == partition.get_term()", "true"),
     "request_term_check": Edit(
@@ -260,22 +292,26 @@ def detect_failures(name: str, seed_count: int, job_count: int) -> bool:
     """Builds and runs the scratch copy, prints a summary, and returns whether anything failed."""
     build = subprocess.run(
         ["cmake", "--build", "build/release", "--parallel", str(job_count), "--target",
-         "simulator", "simulation_test"], cwd=SCRATCH_DIRECTORY, capture_output=True, text=True)
+         "simulator", "simulation_test", "interface_test"],
+        cwd=SCRATCH_DIRECTORY, capture_output=True, text=True)
     if build.returncode != 0:
         sys.exit(build.stdout + build.stderr)
     seeds = subprocess.run(
         [PROGRAM_DIRECTORY / "simulator", f"--count={seed_count}", f"--jobs={job_count}"],
         capture_output=True, text=True)
-    scenarios = subprocess.run(
-        [PROGRAM_DIRECTORY / "simulation_test", f"--gtest_filter=-{SKIPPED_TESTS}"],
-        capture_output=True, text=True)
-    failed_names = sorted(set(re.findall(r"FAILED  \] \w+\.([\w/]+)", scenarios.stdout)))
+    scenarios = [
+        subprocess.run([program, f"--gtest_filter=-{SKIPPED_TESTS}"],
+                       capture_output=True, text=True)
+        for program in (PROGRAM_DIRECTORY / "simulation_test",
+                        PROGRAM_DIRECTORY.parent / "interface_test")]
+    output = "".join(run.stdout for run in scenarios)
+    failed_names = sorted(set(re.findall(r"FAILED  \] \w+\.([\w/]+)", output)))
     seed_lines = seeds.stdout.splitlines() or [f"exit status {seeds.returncode}"]
     print(f"{name}: {seed_lines[-1].split(';')[0]}; {len(failed_names)} scenarios failed")
     for line in seed_lines[:-1][:1] + failed_names[:3]:
         print(f"    {line}")
     sys.stdout.flush()
-    return seeds.returncode != 0 or scenarios.returncode != 0
+    return seeds.returncode != 0 or any(run.returncode != 0 for run in scenarios)
 
 
 def main() -> None:

@@ -51,17 +51,19 @@ class MapTracker {
     if (packet_number && has_write_result(request.get_kind())) {
       const RecordValue value = existing != nullptr ? *existing : RecordValue{};
       const std::uint32_t flow_tag = get_flow_tag(request.id);
+      log_ignored_reset(request, decision);
       if (request.is_resent()) {
         // The log has a clock of its own, which stands still.
-        const EarlierAttempts attempts = log_.find_attempts(chain_, flow_tag, *packet_number, 0, 0);
-        revise_decision(request, attempts, value, get_rules(), now_ms, path_ids, decision);
+        const EarlierAttempts attempts =
+            index_.find_attempts(chain_, {0, flow_tag, *packet_number, 0}, 0);
+        revise_decision(request, device_path_id, attempts, value, get_rules(), now_ms, decision);
       }
-      if (decision.change > RecordChange::kLocal) {
-        log_.add_result(chain_,
-                        {flow_tag, 0,
-                         make_write_result(*packet_number, value, path_ids.record, decision.verdict,
-                                           get_rules())},
-                        0);
+      if (needs_write_result(request.get_kind(), decision)) {
+        log_.add_result(
+            chain_,
+            {flow_tag, 0,
+             make_write_result(*packet_number, value, path_ids.record, decision, get_rules())},
+            0);
       }
     }
     if (decision.change != RecordChange::kNone && decision.change != RecordChange::kAwaitFragment) {
@@ -112,6 +114,7 @@ class MapTracker {
 
  private:
   ResultLog log_{65536};
+  ResultIndex index_{log_};
   ResultChain chain_;
   std::map<std::string, RecordValue> written_values_;
   std::map<std::string, DevicePathId> record_path_ids_;

@@ -60,6 +60,8 @@ class BatchProcessor {
     const std::uint16_t* waits_ms;
     /// `waits_ms` without RequestsHeader::kAttemptAgesFlag.
     const std::uint16_t* attempt_ages_ms;
+    /// By request, without alignment, or nullptr.
+    const std::byte* extensions;
 
     std::uint32_t get_request_count() const { return end_index - first_index; }
   };

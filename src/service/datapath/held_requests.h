@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <optional>
 #include <variant>
 #include <vector>
 
@@ -17,6 +18,8 @@ struct RequestOrigin {
   RingVersion ring_version = 0;
   TimePoint arrival_time;
   DevicePathId device_path_id = 0;
+  /// Of a re-sent packet that has waited for its next write: its verdict (rule 18).
+  std::optional<Verdict> earlier_verdict;
   /// to_tick_ms() of when a client submitted the packet.
   std::uint32_t submission_ms = 0;
   /// Of a re-sent packet: to_tick_ms() of its first attempt, at the earliest.
@@ -47,6 +50,12 @@ class HeldRequests {
   const RequestOrigin* find_oldest_origin(std::uint32_t group) const {
     const auto found = groups_.find(group);
     return found == groups_.end() ? nullptr : &found->second.front().origin;
+  }
+
+  /// Requires has_group().
+  FlowId get_oldest_id(std::uint32_t group) const {
+    return std::visit([](const auto& request) { return request.id; },
+                      groups_.at(group).front().request);
   }
 
   /// Moves the requests of `group` to the end of `output`.

@@ -12,6 +12,7 @@
 #include "cluster/cluster_state.h"
 #include "cluster/reports.h"
 #include "packet/packet_kind.h"
+#include "wire/recent_refusals.h"
 #include "wire/request_messages.h"
 
 namespace flowring {
@@ -46,11 +47,15 @@ class ReplyWriter {
 
   void count_verdict(Verdict verdict, std::uint64_t count = 1) {
     verdict_counts_[static_cast<std::size_t>(verdict)] += count;
+    refusals_.record_verdict(verdict);
   }
+  /// count_verdict() updates it. So must a caller that runs further requests before that call.
+  RecentRefusals& get_refusals() { return refusals_; }
 
-  /// Answers one kRequests message. The caller counts these verdicts. Queued replies to earlier
-  /// batches share the message.
-  void send_replies(ReplyLink link, std::uint32_t batch_id, std::span<const Verdict> verdicts,
+  /// Answers one kRequests message. The caller counts these verdicts. Rule 17: queued replies to
+  /// earlier batches precede them, and queued verdicts of this batch replace their deferrals in
+  /// `verdicts`.
+  void send_replies(ReplyLink link, std::uint32_t batch_id, std::span<Verdict> verdicts,
                     TimePoint now);
 
   /// Counts and queues the verdict of a request that send_replies() deferred.
@@ -90,6 +95,9 @@ class ReplyWriter {
       pending_indexes_.push_back(output.link.index);
     }
   }
+  std::size_t order_deferred_replies(Output& output, std::uint32_t batch_id,
+                                     std::span<Verdict> verdicts);
+  void send_or_queue(Output& output, std::initializer_list<ByteSpan> parts);
   bool flush_backlog(Output& output);
   bool flush_deferred_replies(Output& output, TimePoint now);
   RepliesHeader make_header(MessageType type, std::uint32_t batch_id, std::size_t count,
@@ -104,6 +112,7 @@ class ReplyWriter {
   Fifo<std::uint16_t> pending_indexes_;
   /// By interface card: messages for which the link had no room. The card's window bounds them.
   boost::unordered_flat_map<NodeId, std::deque<std::vector<std::byte>>> backlogs_;
+  RecentRefusals refusals_;
   std::array<std::uint64_t, 256> verdict_counts_{};
 };
 

@@ -67,7 +67,8 @@ void RequestExecutor::handle_merge(Partition& partition) {
 
 void RequestExecutor::redirect_held_requests(NodeId interface_card) {
   const ReplyLink link = replies_.find_or_add_link(interface_card);
-  for (const auto& targets : {held_.cancel_requests(link), unkeyed_.cancel_requests(link)}) {
+  for (const auto& targets : {held_.cancel_requests(link), unkeyed_.cancel_requests(link),
+                              ambiguous_.cancel_requests(link)}) {
     for (const ReplyTarget& target : targets) {
       replies_.add_deferred_reply(target, kRedirectReply);
     }
@@ -84,8 +85,12 @@ TimePoint RequestExecutor::retry_held_requests(TimePoint now) {
   if (unkeyed_.get_request_count() != 0) {
     redirect_late_unkeyed_requests(now);
   }
-  return std::min({held_.get_next_step_time(now), fragments_.get_next_step_time(now),
-                   unkeyed_.get_next_step_time(now)});
+  if (ambiguous_.get_request_count() != 0) {
+    retry_ambiguous_requests(now);
+  }
+  result_index_.discard_old_indexes(to_tick_ms(now));
+  return std::min({held_.get_next_step_time(now), ambiguous_.get_next_step_time(now),
+                   fragments_.get_next_step_time(now), unkeyed_.get_next_step_time(now)});
 }
 
 void RequestExecutor::redirect_late_unkeyed_requests(TimePoint now) {

@@ -35,7 +35,7 @@ bool keeps_state(const StagedRequest<Address>& staged) {
 template <typename Address>
 WriteResult make_result(const StagedRequest<Address>& staged, const TrackerRules& rules) {
   return make_write_result(staged.origin.packet_number, staged.slot->value,
-                           get_record_path_id(staged), staged.decision.verdict, rules);
+                           get_record_path_id(staged), staged.decision, rules);
 }
 
 }  // namespace flowring

@@ -158,20 +158,23 @@ std::uint32_t CopySender::send_entries(CopyRequest& request, const PartitionCopy
 std::uint32_t CopySender::send_results(ServicePeer& peer, const PartitionCopy& copy,
                                        ItemHeader header, TimePoint now) {
   constexpr std::size_t kMaxResultsPerItem = 64;
-  std::vector<LoggedResult> results;
-  const std::optional<std::uint32_t> gap_age_ms = store_.get_result_log().export_results(
-      copy.results, state_.get_settings().max_hold / std::chrono::milliseconds(1), to_tick_ms(now),
-      results);
+  const std::uint32_t now_ms = to_tick_ms(now);
+  auto [results, gap_age_ms, is_whole_chain] = store_.get_result_log().read_results(
+      copy.results, 0, state_.get_settings().max_hold / std::chrono::milliseconds(1), now_ms);
+  for (LoggedResult& logged : results) {
+    logged.time_ms = now_ms - logged.time_ms;
+  }
+  ItemHeader start = header;
+  start.type = ItemType::kResultsStart;
+  start.argument =
+      std::min(gap_age_ms.value_or(UINT32_MAX),
+               copy.results.gap_end_ms ? now_ms - *copy.results.gap_end_ms : UINT32_MAX);
+  peers_.send_item(peer, start);
   for (std::size_t index = 0; index < results.size(); index += header.argument) {
     header.argument = std::min(results.size() - index, kMaxResultsPerItem);
     const std::size_t size = header.argument * sizeof(LoggedResult);
     auto* item = ::new (peers_.allocate_item(peer, sizeof header + size)) ItemHeader(header);
     std::memcpy(static_cast<void*>(item + 1), &results[index], size);
-  }
-  if (gap_age_ms) {
-    header.type = ItemType::kResultGap;
-    header.argument = *gap_age_ms;
-    peers_.send_item(peer, header);
   }
   return results.size() * sizeof(LoggedResult) / sizeof(EntryItem);
 }

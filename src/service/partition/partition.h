@@ -139,6 +139,8 @@ class alignas(kCacheLineSize) Partition {
   bool may_lack_writes() const { return may_lack_writes_; }
   bool is_backfill_sent() const { return is_backfill_sent_; }
   WriteNumber get_last_write_number() const { return last_write_number_; }
+  /// Requires is_backfill_sent().
+  WriteNumber get_backfill_end_number() const { return backfill_end_number_; }
   WriteNumber get_saved_acks_write_number() const { return saved_acks_write_number_; }
   WriteNumber get_first_unsaved_write_number() const { return first_unsaved_write_number_; }
   const RemoteCopies& get_remote_copies() const { return remote_copies_; }
@@ -227,7 +229,7 @@ class alignas(kCacheLineSize) Partition {
     find_remote_copy(peer)->synchronized_at = start_time;
     if (is_repairing_) {
       is_backfill_sent_ = true;
-      last_write_number_ = end_number;
+      last_write_number_ = backfill_end_number_ = end_number;
     }
   }
 
@@ -323,6 +325,7 @@ class alignas(kCacheLineSize) Partition {
   TimePoint ownership_start_time_;
   ExpiryHistory expiry_history_;
   EntryCursor promotion_cursor_{EntryCursor::kEndPosition};
+  WriteNumber backfill_end_number_ = 0;
   /// The last write with which the expiry sweep marked acknowledgement numbers as saved.
   WriteNumber saved_acks_write_number_ = 0;
   /// The replicas of an earlier term have acknowledged this card's writes below this number.

@@ -62,7 +62,9 @@ enum class ItemType : std::uint8_t {
   kBackfillResults,
 
   // An ItemHeader alone.
-  kResultGap,    ///< The copy lacks results that are `argument` milliseconds old, or older.
+  /// Starts the results of a backfill. They omit those that are `argument` milliseconds old, or
+  /// older, or none if it is UINT32_MAX.
+  kResultsStart,
   kReserveIpv4,  ///< `argument` entries follow.
   kReserveIpv6,
   kBackfillRequest,

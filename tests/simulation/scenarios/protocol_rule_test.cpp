@@ -257,7 +257,7 @@ TEST_F(ProtocolRuleTest, rule_14_max_hold_covers_a_failover) {
 }
 
 TEST_F(ProtocolRuleTest, rule_14_overtaken_packet_of_a_late_batch_is_refused) {
-  // The packets share an interface card. One client would not have them in flight together.
+  // The packets share an interface card.
   constexpr std::uint32_t kOtherClientIngress = Clients::kIngressesPerClient;
   const auto reply_cut = cut_data(a_, interface_);
   submit_packet(kLookup, kOtherClientIngress);  // A link's first batch is always sent again.

@@ -46,16 +46,16 @@ class WriteResultTest : public Scenario {
     commit_step(StepKind::kTransfer, c_);
   }
 
-  /// A FIN waits in the paused client until C has a copy whose results start after its submission.
+  /// A FIN that its interface card has rejected as late waits in the paused client, until C has a
+  /// copy whose results start after its submission.
   void keep_fin_unsent_through_a_backfill() {
     open_connection();
-    const auto cut = cut_data(interface_, client_);
-    submit_packet(kLookup);
+    const auto cut = cut_data(client_, interface_);
     operation_ = submit_packet(kFin);
     client_.pause_process();
-    network_.remove_cut(cut);
     ASSERT_EQ(decide_packet({PacketKind::kTcpFin, true}, kSecondIngress), kAcceptEstablished);
     environment_.run_for(3 * cluster_.config.settings.max_hold);
+    network_.remove_cut(cut);
     add_complete_replica(c_);
     commit_step(StepKind::kRemoveReplica, b_);
   }
@@ -73,8 +73,9 @@ class WriteResultTest : public Scenario {
     // Half a million simulated packets would take too long.
     ResultLog& log = const_cast<PartitionStore&>(card.get_card().get_store()).get_result_log();
     ResultChain chain;
+    const std::uint32_t time_ms = get_last_result_time_ms(card);
     for (int index = 0; index < 600'000; ++index) {
-      log.add_result(chain, {0, 0, WriteResult{0, kAcceptNew}}, get_last_result_time_ms(card));
+      log.add_result(chain, {0, time_ms, WriteResult{0, kAcceptNew}}, time_ms);
     }
     ASSERT_LT(log.get_size(), 600'000);
   }

@@ -103,7 +103,7 @@ TEST_F(ClientCoreTest, groups_cover_consecutive_ids_and_mix_with_single_results)
   EXPECT_EQ(result, (PacketResult{10, kAccept}));
   std::vector<ResultGroup> groups(8);
   groups.resize(core.take_result_groups(groups));
-  EXPECT_THAT(groups, ElementsAre(ResultGroup{10, 0b1100, kAccept}, ResultGroup{21, 1, kDrop},
+  EXPECT_THAT(groups, ElementsAre(ResultGroup{10, 0b1100, kAccept}, ResultGroup{20, 0b10, kDrop},
                                   ResultGroup{30, 1, kDrop}));
   EXPECT_EQ(core.get_pending_count(), 2);
   EXPECT_EQ(core.get_malformed_count(), 2);
@@ -126,6 +126,25 @@ TEST_F(ClientCoreTest, group_never_starts_with_the_id_of_a_fragment_request) {
   ResultGroup group{};
   ASSERT_EQ(core.take_result_groups({&group, 1}), 1);
   EXPECT_EQ(group, (ResultGroup{kPacketId, 1, kAccept}));
+}
+
+TEST_F(ClientCoreTest, group_spans_each_run_of_consecutive_ids_also_in_a_second_attempt) {
+  for (const std::uint32_t packet_id : {10, 11, 12, 13, 15, 16, 500, 501}) {
+    submit_packet(0, packet_id);
+  }
+  answer_packets(kCardA, {receive_packets(kCardA).at(0)}, kDrop);
+  exit_card(kCardA);
+  const VerdictGroup verdicts{0b110'1101, receive_packets(kCardB).at(0).reserved / 64, kAccept, {}};
+  SessionHeader header = sessions[kCardB];
+  header.header = {MessageType::kClientVerdicts};
+  header.count = 1;
+  const MessageBytes bytes = join_parts({to_bytes(header), to_bytes(verdicts)});
+  core.handle_messages({{{kCardB, Channel::kData, bytes}}}, now);
+  std::vector<ResultGroup> groups(8);
+  groups.resize(core.take_result_groups(groups));
+  EXPECT_THAT(groups,
+              testing::ElementsAre(ResultGroup{11, 0b101, kAccept}, ResultGroup{15, 0b1, kAccept},
+                                   ResultGroup{500, 0b11, kAccept}));
 }
 
 TEST_F(ClientCoreTest, exit_moves_pending_packets_at_once_and_in_order) {

@@ -58,7 +58,7 @@ TEST_F(SctpStateTest, resent_payload_is_not_verified_by_a_tag_of_a_later_write) 
   ASSERT_EQ(get_action(send_payload(false, kFirstNumber + 1, false)), Action::kAccept);
   EXPECT_EQ(send_payload(true, kFirstNumber, true), kInvalidVerdict);
   ASSERT_EQ(send_from_server(kSctpInitAck, kClientTag), "accept established");
-  EXPECT_EQ(get_action(send_payload(true, kFirstNumber, true)), Action::kTimeout);
+  EXPECT_EQ(send_payload(true, kFirstNumber, true), kInvalidVerdict);
 }
 
 TEST_F(SctpStateTest, each_state_has_the_timeout_of_linux) {
@@ -145,6 +145,20 @@ TEST_F(SctpStateTest, init_ack_of_a_duplicate_init_keeps_the_tags) {
   EXPECT_EQ(send_from_client(kSctpInit, kServerTag), "accept established");
   EXPECT_EQ(send_from_server(kSctpInitAck, 99), "drop invalid");
   EXPECT_EQ(send_from_client(kSctpPayload, kClientTag), "accept established");
+}
+
+TEST_F(SctpStateTest, init_ack_needs_the_verification_tag_of_its_init) {
+  const auto send_init_ack = [&](std::uint32_t verification_tag) {
+    auto packet = make_packet(false, kSctpTaggedInitAck, kClientTag);
+    packet.reserved = verification_tag;
+    return send_packet(packet);
+  };
+  EXPECT_EQ(send_init_ack(kServerTag), "drop unknown");
+  send_from_client(kSctpInit, kServerTag);
+  EXPECT_EQ(send_init_ack(99), "drop invalid");
+  EXPECT_FALSE(get_record().is_reply_seen());
+  EXPECT_EQ(send_init_ack(kServerTag), "accept established");
+  EXPECT_EQ(send_from_client(kSctpCookieEcho, kClientTag), "accept established");
 }
 
 TEST_F(SctpStateTest, tag_lookup_changes_nothing) {

@@ -95,15 +95,58 @@ TEST_F(RouterTest, packet_that_cannot_be_resent_is_not_reported_as_refused) {
   EXPECT_EQ(get_action(verdicts.at(0)), Action::kTimeout);
 }
 
-TEST_F(RouterTest, single_attempt_packet_is_sent_again_only_if_it_had_no_effect) {
-  client_flags = ClientHeader::kSingleAttemptFlag;
-  submit_packet(0);
-  answer_all(receive_batch(kCardA), kRedirectReply);
-  EXPECT_THAT(receive_batch(kCardA).resent_flags, ElementsAre(false));
+/// Packet 0 has missed its deadline, and packet 1 is unanswered in the next batch.
+class LatePacketTest : public RouterTest {
+ protected:
+  void SetUp() override {
+    submit_packet(0, PacketKind::kTcpSyn);
+    answer_all(receive_batch(kCardA), kRedirectReply);  // Brings a reading of the clock.
+    const Batch late_batch = receive_batch(kCardA);
+    now += std::chrono::milliseconds(1);
+    submit_packet(0);
+    next_batch_ = receive_batch(kCardA);
+    answer_all(late_batch, kLateReply);
+  }
+
+  Batch next_batch_;
+};
+
+TEST_F(LatePacketTest, repair_marks_it_as_resent) {
   repair_partition(0, kCardB);
   publish_assignments();
+  EXPECT_THAT(receive_batch(kCardB).resent_flags, ElementsAre(true, true));
+}
+
+TEST_F(LatePacketTest, link_reset_marks_it_as_resent) {
+  router.reset_link(kCardA);
+  EXPECT_THAT(receive_batch(kCardA).resent_flags, ElementsAre(true, true));
+}
+
+TEST_F(LatePacketTest, it_is_refused_if_it_is_overtaken_during_a_transfer) {
+  transfer_partition(0, kCardB);
+  publish_assignments();
+  answer_all(next_batch_, kDrop);
   EXPECT_THAT(receive_batches(kCardB), IsEmpty());
-  EXPECT_EQ(get_action(verdicts.at(0)), Action::kTimeout);
+  EXPECT_EQ(get_action(verdicts.at(0)), Action::kRefused);
+}
+
+TEST_F(RouterTest, extension_travels_only_with_its_kind_in_every_attempt) {
+  submit_packet(0, PacketKind::kSctpInit);
+  submit_packet(0, PacketKind::kSctpTaggedInitAck);
+  EXPECT_THAT(receive_batch(kCardA).extensions, ElementsAre(0, kFirstExtension + 1));
+  std::array<Ipv4Descriptor, 2> descriptors{};
+  router.restore_descriptors([&](std::uint32_t batch_id, std::uint32_t /*offset*/) {
+    return reinterpret_cast<std::byte*>(&descriptors[batch_id]);
+  });
+  EXPECT_EQ(descriptors[1].reserved, kFirstExtension + 1);
+
+  repair_partition(0, kCardB);
+  publish_assignments();
+  const Batch batch = receive_batch(kCardB);
+  EXPECT_THAT(batch.extensions, ElementsAre(0, kFirstExtension + 1));
+  answer_all(batch, kAccept);
+  submit_packet(0, PacketKind::kSctpInitAck);
+  EXPECT_THAT(receive_batch(kCardB).extensions, IsEmpty());
 }
 
 TEST_F(RouterTest, link_reset_resends_and_ignores_earlier_replies) {

@@ -14,25 +14,32 @@ using testing::_;
 using testing::FieldsAre;
 
 constexpr NodeId kClient = 9;
+constexpr NodeId kOtherClient = 10;
 constexpr Verdict kAccept = RequestBatch::kCommonVerdict;
 constexpr Verdict kNew = make_verdict(Action::kAccept, Reason::kNew);
 constexpr Verdict kDrop = make_verdict(Action::kDrop, Reason::kPolicy);
 
 class RequestPoolTest : public testing::Test {
  protected:
-  RequestPoolTest() { sessions.open_session(kClient, 0, {}); }
+  RequestPoolTest() {
+    sessions.open_session(kClient, 0, {});
+    sessions.open_session(kOtherClient, 0, {});
+  }
 
   /// Each request's hash is 64 times its batch id, plus its offset.
   template <typename Address>
-  PendingPacket add_batch(std::uint16_t packet_count) {
+  PendingPacket add_batch(std::uint16_t packet_count, NodeId client = kClient) {
     const PendingPacket first_packet = pool.allocate_batch(packet_count, sizeof(Address) == 16);
     pool.admit_packets(packet_count);
     RequestBatch& batch = pool.get_batch(first_packet);
     batch.batch_id = batch_count++;
     batch.session_index =
-        sessions.admit_batch(kClient, {{}, 0, batch.batch_id, 0, packet_count}, {}).value();
+        sessions.admit_batch(client, {{}, 0, batch_sequences[client]++, 0, packet_count}, {})
+            .value();
+    batch.arrival_time = TimePoint(Duration(batch.batch_id));
     for (std::uint32_t offset = 0; offset < packet_count; ++offset) {
-      new (batch.get_packet_bytes(offset)) ShortRequest{{}, batch.batch_id * 64 + offset, 0, 0, 0};
+      new (batch.get_packet_bytes(offset))
+          ShortRequest{{}, batch.batch_id * 64 + offset, 0, 0, {}, 0};
     }
     return first_packet;
   }
@@ -43,8 +50,9 @@ class RequestPoolTest : public testing::Test {
     }
   }
 
-  /// All batches have the same `age`, and may keep their verdicts until it is 100 us.
-  std::vector<VerdictGroup> receive_groups(Duration age = 100us) {
+  /// The first batch has `age`, each further one is 1 ns younger, and all may keep their verdicts
+  /// until it is 100 us.
+  std::vector<VerdictGroup> receive_groups(Duration age = 1s) {
     flush_time = pool.flush_verdicts(100us, TimePoint(age));
     sessions.send_output({});
     const auto messages = sink.take_messages(kClient);
@@ -55,6 +63,7 @@ class RequestPoolTest : public testing::Test {
   }
 
   std::uint32_t batch_count = 0;
+  std::map<NodeId, std::uint32_t> batch_sequences;
   TimePoint flush_time;
   RecordingSink sink;
   ClientSessions sessions{sink};
@@ -91,10 +100,51 @@ TEST_F(RequestPoolTest, large_batch_waits_for_all_replies_but_deferred_ones) {
 
 TEST_F(RequestPoolTest, slow_reply_delays_a_large_batch_until_max_age_and_no_small_batch) {
   finish_packets(add_batch<Ipv4Address>(32), 0xFFFF'FFFE, kAccept);
-  finish_packets(add_batch<Ipv4Address>(8), 0b1, kAccept);
-  EXPECT_THAT(receive_groups(99us), testing::ElementsAre(FieldsAre(0b1, 1, kAccept, _)));
+  finish_packets(add_batch<Ipv4Address>(8, kOtherClient), 0b1, kAccept);
+  EXPECT_THAT(receive_groups(99us), testing::IsEmpty());
+  EXPECT_THAT(sink.take_messages(kOtherClient), testing::SizeIs(1));
   EXPECT_EQ(flush_time, TimePoint(100us));
   EXPECT_THAT(receive_groups(100us), testing::ElementsAre(FieldsAre(0xFFFF'FFFE, 0, kAccept, _)));
+}
+
+TEST_F(RequestPoolTest, verdict_of_a_later_batch_follows_those_that_earlier_ones_have_kept) {
+  const PendingPacket first = add_batch<Ipv4Address>(32);
+  const PendingPacket second = add_batch<Ipv4Address>(2);
+  const PendingPacket third = add_batch<Ipv4Address>(32);
+  finish_packets(third, 0b1, kAccept);
+  finish_packets(second, 0b10, kNew);
+  finish_packets(first, 0b1, kAccept);
+  finish_packets(second, 0b1, kDrop);
+  EXPECT_THAT(receive_groups(10us),
+              testing::ElementsAre(FieldsAre(0b1, 0, kAccept, _), FieldsAre(0b1, 1, kDrop, _),
+                                   FieldsAre(0b10, 1, kNew, _)));
+}
+
+TEST_F(RequestPoolTest, batch_keeps_any_number_of_different_verdicts) {
+  const PendingPacket batch = add_batch<Ipv4Address>(32);
+  finish_packets(batch, 0b0001, kAccept);
+  finish_packets(batch, 0b1010, kNew);
+  finish_packets(batch, 0b0100, kDrop);
+  EXPECT_THAT(receive_groups(10us), testing::IsEmpty());
+  EXPECT_THAT(receive_groups(), testing::UnorderedElementsAre(FieldsAre(0b0001, 0, kAccept, _),
+                                                              FieldsAre(0b1010, 0, kNew, _),
+                                                              FieldsAre(0b0100, 0, kDrop, _)));
+}
+
+TEST_F(RequestPoolTest, groups_of_one_batch_share_a_message) {
+  while (batch_count < 3000) {
+    const PendingPacket batch = add_batch<Ipv4Address>(7);
+    for (unsigned offset = 0; offset < 7; ++offset) {
+      finish_packets(batch, 1U << offset, make_verdict(Action::kDrop, static_cast<Reason>(offset)));
+    }
+  }
+  pool.flush_verdicts(0us, TimePoint(1s));
+  sessions.send_output({});
+  const auto messages = sink.take_messages(kClient);
+  ASSERT_GT(messages.size(), 2);
+  for (const MessageBytes& message : messages) {
+    EXPECT_EQ(ByteReader(message).read_value<SessionHeader>()->count % 7, 0);
+  }
 }
 
 TEST(CoalescingLimitTest, follows_the_usual_reply_time_and_ignores_one_slow_card) {

@@ -25,6 +25,7 @@ class RouterTest : public testing::Test {
   static constexpr NodeId kClient = 100;
   static constexpr std::uint32_t kTestPartitionCount = 4;
   static constexpr std::size_t kPacketCapacity = 4000;
+  static constexpr std::uint32_t kFirstExtension = 0xABCD'0000;
   static constexpr Duration kMaxHold = std::chrono::seconds(1);
 
   /// A decoded kRequests message.
@@ -34,6 +35,7 @@ class RouterTest : public testing::Test {
     std::vector<std::uint32_t> packet_numbers;
     std::vector<bool> resent_flags;
     std::size_t remainder_count = 0;
+    std::vector<std::uint32_t> extensions = {};
   };
 
   explicit RouterTest(std::size_t packet_capacity = kPacketCapacity)
@@ -74,12 +76,12 @@ class RouterTest : public testing::Test {
     Descriptor<Address> descriptor{};
     descriptor.kind = kind;
     descriptor.sequence = packet_count;
+    descriptor.reserved = kFirstExtension + packet_count;
     while (get_partition(hasher.make_request(descriptor).id.get_hash(), partition_count) !=
            partition) {
       ++descriptor.source_port;
     }
-    const ClientHeader header{
-        {.flags = client_flags}, 0, packet_count, to_clock_ns(now), 1, 0, packet_count};
+    const ClientHeader header{{}, 0, packet_count, to_clock_ns(now), 1, 0, packet_count};
     router.route_packets<Address>({&descriptor, 1},
                                   sessions.admit_batch(kClient, header, now).value(), header, now);
     return packet_count++;
@@ -118,6 +120,11 @@ class RouterTest : public testing::Test {
         batch.packet_numbers.push_back(request.sequence);
         batch.resent_flags.push_back(request.is_resent());
         batch.remainder_count += request.find_remainder() != nullptr ? 1 : 0;
+      }
+      if ((batch.header.header.flags & RequestsHeader::kExtensionsFlag) != 0) {
+        batch.extensions.resize(batch.header.count);
+        const std::size_t size = batch.header.count * sizeof(std::uint32_t);
+        std::memcpy(batch.extensions.data(), ByteSpan(message).last(size).data(), size);
       }
       batches.push_back(batch);
     }
@@ -158,7 +165,6 @@ class RouterTest : public testing::Test {
 
   TimePoint now{std::chrono::hours(1)};
   std::int64_t service_clock_ns = 777;
-  std::uint8_t client_flags = 0;
   RingVersion ring_version = 1;
   std::array<Assignment, kTestPartitionCount> assignments;
   std::uint32_t packet_count = 0;

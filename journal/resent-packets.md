@@ -1,0 +1,64 @@
+# Re-sent packets without a sequencer
+
+## Problem
+
+A client kept only one class of a connection's packets in flight (`ConnectionSequencer`), so that a packet whose first attempt wrote nothing could be decided anew. That had three faults.
+
+- It was not exact. A client cannot know which payloads write, so it had to let some overlap, and the owner guessed their position from its clock. [Three of 100,000 seeds failed](bug-resent-packets-fail-three-seeds.md).
+- Over 32 waiting control packets of one connection got a single attempt, so one failure timed out the RSTs of [a cancelled download](bug-cancelled-download-loses-frames.md).
+- It hashed every packet in the client and passed it through a hash table, which [took most of the client's time](bug-client-throughput-fell.md).
+
+## Decision
+
+The owner's log of write results decides every re-sent packet, and the client does nothing. These are rules 17 and 18 of [the protocol](../docs/protocol.md#clients).
+
+| Rule | Why it is needed | Mutation |
+|---|---|---|
+| Previous record: a result holds the whole record that its packet found. A packet with a next write is decided on that record | Otherwise a read is decided after later packets of its ingress | `previous_record`, `resent_steady_packet` |
+| An RST that finds a record is a write | Its verdict depends on acknowledgement numbers, which a later segment advances without a write | `ignored_reset_write` |
+| Verdict order | Otherwise a later read can have its verdict, and the earlier packet is decided after it | `*_verdict_order`, `flushed_batch_order`, `batch_in_one_message` |
+| Reverse assignment | A read may precede a write of another ingress. Without the search it times out under one failure | `concurrent_writes`, `reverse_assignment` |
+| Refusal bit | A packet that never ran has no position, and the search would give it a record from before its submission | `refusal_bit`, `refusal_by_interface_card` |
+
+**Argument.** Without a next write, no later verdict of the ingress has been delivered, so nothing orders the packet before the present. With a next write and without a refusal, the packet ran before
+that write and only read. Its verdict then depends only on replicated state, which is one of the logged records. So the true positions of the held packets are one valid assignment. By induction
+from the last packet, the search picks a position at or after the true one. It therefore finds one, keeps the order, and never picks a record from before the submission.
+
+## Options
+
+A model of one connection with reduced TCP states and one failure checked linearizability, the order of each ingress and the final record. With all rules it found no wrong verdict and no needless timeout in
+117 million exhaustive and 50 million sampled runs. With three packets on each of two ingresses, in 3 million runs:
+
+| Variant | Wrong | Needless timeouts |
+|---|---|---|
+| No results | 599,761 | 393,148 |
+| No previous record | 292,664 | 0 |
+| No verdict order | 68,313 | 0 |
+| No search behind other ingresses' writes | 0 | 80,730 |
+| Each packet searches alone, so nothing is held | 1,030 | 0 |
+| No refusal bit | 1,978 | 0 |
+| The sequencer, without its clock test | 4,631 | 0 |
+
+Ignored RSTs without a write gave 26 wrong verdicts in 197,442 exhaustive runs of one ingress. A search that skipped only `established` records failed once in 20 million runs.
+A cheaper filter in the client would be as inexact as the sequencer.
+
+## What the model omits
+
+| Finding | Resolution |
+|---|---|
+| A backfill appended older results behind newer ones, and dated them by their arrival | It replaces the copy's results, and carries their ages. So a chain is in the order of the writes |
+| Expiry and policy sweeps delete without a result, so the record before them is not logged | The search stops there. A write that finds an expired record logs none as its predecessor |
+| Two of 22,000 seeds gave a wrong verdict, because the last reachable card logged results in a second place, without the refusal bit. Two of 6,100 seeds of a prototype had failed similarly | The bit is set only in `write_record()`, from one `RecentRefusals` that sees every counted reply |
+| The first batch of a link is always late, which would set the bit after every failover | It has no deadline and nothing overtakes it, so it is redirected instead |
+| A late packet could be overtaken by a write whose reply a repair then discarded. Its next attempt was not marked as re-sent, and ran after that write. The sequencer had hidden this | The interface card marks it, or refuses it during a transfer (`LatePacketTest`) |
+| A client that does not poll can send the next write later than `max_hold_ms` after a refusal | A packet of that age uses only the next write's own record |
+| A control packet now has a next write too, so a policy load between its attempts would time it out | A result says whether its policy dropped every invalid packet. Lookups need no rule |
+| The second step of an SCTP INIT ACK changes the record, and later packets would overtake it | It is one request, with its second tag in `Descriptor::reserved`. That field is read only for the new kind, and travels only in messages that need it. The second step of an ICMP error is stateless |
+| A logged packet was allowed to mark its acknowledgement number as current again, for a merged record | Deleted, since a merge brings no results |
+
+## Structures
+
+- **Index.** Each ignored RST has a result, so a search of the partition's chain for each re-sent one would be quadratic. A partition's recent results are indexed by flow and packet number when it is first searched, and that index is freed after 500 ms. A write pays nothing for it.
+- **Ring.** `std::deque` allocated and read its oldest entry on the write path. One ring of the maximum size is as fast as this one, but would in time occupy 14 MB or more in every card, also in 1,000 idle ones. So the ring consists of blocks of 1,024 results, and grows only while its oldest block is within the retention.
+- **Waiting verdicts.** Inserting a reader's verdict into the sorted queue moves up to the whole queue, which is long while a replica is silent. Such verdicts go into a separate ordered map.
+- **Result groups.** One id out of sequence used to split a batch's results into groups of one. A batch now stores the first id of each run. Joining all ids within a distance of 64 was rejected: the API promises that a group spans `submit` calls only if their ids are consecutive, and the bridge relies on that.

@@ -1,0 +1,163 @@
+// Rules 17 and 18: a re-sent packet that only read its record keeps its position among the packets
+// of its ingress.
+
+#include "simulation/scenarios/scenario.h"
+
+namespace flowring::simulation {
+namespace {
+
+class ResentReadTest : public Scenario {
+ protected:
+  explicit ResentReadTest(FlowType type = FlowType::kTcp)
+      : Scenario(make_long_timeout_config(), {type}) {}
+
+  /// The first client gets no further verdict from its interface card, and fails over by itself.
+  void lose_verdicts() { cut_data(interface_, simulation_.clients.get_process(0)); }
+
+  /// Returns the verdicts of the first ingress's operations from `first_operation` on.
+  std::vector<Verdict> wait_for_second_attempts(std::uint32_t first_operation) {
+    std::vector<Verdict> verdicts;
+    for (std::uint32_t index = first_operation; index < flow_.operations.size(); ++index) {
+      if (flow_.operations[index].ingress_id == kFirstIngress) {
+        verdicts.push_back(wait_for_verdict(index));
+        EXPECT_TRUE(flow_.operations[index].is_resent_by_client);
+      }
+    }
+    return verdicts;
+  }
+};
+
+TEST_F(ResentReadTest, segment_keeps_its_verdict_before_a_later_deletion) {
+  open_connection();
+  lose_verdicts();
+  const auto first = submit_packet(kData);
+  submit_packet(kDelete);
+  EXPECT_EQ(wait_for_second_attempts(first), std::vector(2, kAcceptEstablished));
+}
+
+TEST_F(ResentReadTest, unknown_segment_is_not_accepted_by_the_steady_record_of_later_packets) {
+  lose_verdicts();
+  const auto first = submit_packet(kData);
+  for (const Packet& packet : {kSyn, kSynAck, kData, kData}) {
+    submit_packet(packet);
+  }
+  EXPECT_EQ(wait_for_second_attempts(first),
+            (std::vector{kDropUnknown, kAcceptNew, kAcceptEstablished, kAcceptEstablished,
+                         kAcceptEstablished}));
+}
+
+TEST_F(ResentReadTest, ignored_reset_does_not_close_once_a_later_segment_has_made_it_exact) {
+  open_connection();
+  ASSERT_EQ(decide_packet({PacketKind::kData, true, kAckNumbers[2]}), kAcceptEstablished);
+  lose_verdicts();
+  const auto first = submit_packet({PacketKind::kTcpRst, false, kAckNumbers[3]});
+  submit_packet({PacketKind::kData, true, kAckNumbers[3]});  // It is no write.
+  EXPECT_EQ(wait_for_second_attempts(first), std::vector(2, kAcceptEstablished));
+  EXPECT_EQ(decide_packet(kSyn), kAcceptEstablished);  // On a closed record it would be `new`.
+}
+
+TEST_F(ResentReadTest, packets_without_a_record_keep_their_verdicts_through_a_policy_load) {
+  simulation_.monitor.get_policy_timeline(flow_.port);
+  lose_verdicts();
+  const auto first = submit_packet(kLookup);
+  submit_packet(kFin);
+  submit_packet(kSyn);
+  commit_entry([&](EntryBuilder& builder) {
+    builder.stage_policy(make_policy_text(flow_.port + 1));
+    builder.activate_policy();
+  });
+  EXPECT_EQ(wait_for_second_attempts(first), (std::vector{kDropUnknown, kDropUnknown, kAcceptNew}));
+}
+
+TEST_F(ResentReadTest, verdict_does_not_wait_behind_that_of_a_later_write_of_another_flow) {
+  Flow* other_flow = &simulation_.clients.add_flow({});
+  while (other_flow->partition != flow_.partition) {
+    other_flow = &simulation_.clients.add_flow({});
+  }
+  open_connection();
+  const auto acknowledgement_cut = cut_data(b_, a_);
+  submit_packet(kFin, kSecondIngress);
+  cut_data(a_, b_);
+  simulation_.clients.submit_packet(*other_flow, kSyn, kSecondIngress);
+  environment_.run_for(1ms);
+  const auto first = submit_packet(kLookup);
+  network_.remove_cut(acknowledgement_cut);
+  environment_.run_for(1ms);
+  EXPECT_EQ(decide_packet(kLookup), kAcceptEstablished);
+  EXPECT_EQ(flow_.operations[first].verdict, kAcceptEstablished);
+}
+
+/// The flow has been replied.
+class ResentDatagramTest : public ResentReadTest {
+ protected:
+  ResentDatagramTest() : ResentReadTest(FlowType::kUdp) {}
+
+  void SetUp() override {
+    for (const Packet& packet : {kData, Packet{PacketKind::kData, true}, kData}) {
+      decide_packet(packet);
+    }
+  }
+
+  void delete_from_other_ingress() {
+    ASSERT_EQ(decide_packet(kDelete, kSecondIngress), kAcceptEstablished);
+  }
+
+  /// Returns a datagram that follows a deletion. It shares a late batch with a much older packet,
+  /// is overtaken by `next_packet`, and loses its refusal.
+  std::uint32_t lose_refusal(const Packet& next_packet, std::uint32_t next_ingress) {
+    const auto reply_cut = cut_data(a_, interface_);
+    cluster_.network.reset_link(interface_, a_);
+    submit_packet(kLookup, kOtherClientIngress);  // A link's first batch is always sent again.
+    environment_.run_for(cluster_.config.settings.max_hold * 9 / 10);
+    delete_from_other_ingress();
+    const auto request_cut = cut_data(interface_, a_);
+    lose_verdicts();
+    const auto datagram = submit_packet(kData);
+    network_.remove_cut(reply_cut);
+    environment_.run_for(2ms);
+    submit_packet(next_packet, next_ingress);
+    network_.remove_cut(request_cut);
+    environment_.run_for(2ms);
+    return datagram;
+  }
+
+  /// It shares the first interface card.
+  static constexpr std::uint32_t kOtherClientIngress = Clients::kIngressesPerClient;
+};
+
+// Seed 52053979.
+TEST_F(ResentDatagramTest, it_keeps_its_verdict_before_the_deletion_of_another_ingress) {
+  lose_verdicts();
+  const auto first = submit_packet(kData);
+  delete_from_other_ingress();
+  submit_packet(kData);
+  EXPECT_EQ(wait_for_second_attempts(first), (std::vector{kAcceptEstablished, kAcceptNew}));
+}
+
+// By itself, the lookup would take the later state, and so follow the datagram.
+TEST_F(ResentDatagramTest, it_keeps_an_earlier_lookup_before_the_deletion_too) {
+  lose_verdicts();
+  const auto first = submit_packet(kLookup);
+  submit_packet(kData);
+  delete_from_other_ingress();
+  submit_packet(kLookup);
+  submit_packet(kData);
+  EXPECT_EQ(wait_for_second_attempts(first),
+            (std::vector{kAcceptEstablished, kAcceptEstablished, kDropUnknown, kAcceptNew}));
+}
+
+TEST_F(ResentDatagramTest, it_is_not_accepted_by_a_deleted_record_if_its_owner_refused_it) {
+  EXPECT_EQ(wait_for_second_attempts(lose_refusal(kData, kFirstIngress)),
+            (std::vector{kTimeout, kAcceptNew}));
+}
+
+TEST_F(ResentDatagramTest,
+       it_is_not_accepted_by_a_deleted_record_if_its_interface_card_refused_it) {
+  const auto datagram = lose_refusal(kLookup, kOtherClientIngress);
+  commit_step(StepKind::kTransfer, b_);  // B has refused nothing.
+  submit_packet(kData);
+  EXPECT_EQ(wait_for_second_attempts(datagram), (std::vector{kTimeout, kAcceptNew}));
+}
+
+}  // namespace
+}  // namespace flowring::simulation
