@@ -137,12 +137,12 @@ TEST_F(RecordExpiryTest, record_does_not_expire_between_the_polls_for_two_steps)
 // Only a poll sends the SYN-ACK, and no card can know that it waits.
 TEST_F(RecordExpiryTest, record_does_not_expire_while_its_packet_awaits_a_poll) {
   Process& client = simulation_.clients.get_process(0);
-  const auto cut = cut_data(interface_, client);
-  submit_packet(kSyn);
+  decide_packet(kSyn);
+  const auto cut = cut_data(client, interface_);
   const auto syn_ack = submit_packet(kSynAck);
   client.pause_process();
-  network_.remove_cut(cut);
   environment_.run_for(7s);
+  network_.remove_cut(cut);
   client.resume_process();
   EXPECT_EQ(wait_for_verdict(syn_ack), kRefused);
   EXPECT_KNOWN_ISSUE(EXPECT_EQ(wait_for_verdict(syn_ack), kAcceptEstablished));
