@@ -47,6 +47,9 @@ class Workload {
   Random& random_ = simulation_.environment.random;
   std::deque<Source> sources_;
   bool has_reader_;
+  /// Each client uses one ingress, sends longer bursts, and advances its numbers more often. So
+  /// more re-sent packets have a later write of their ingress.
+  bool is_dense_ = random_.draw_boolean(0.4);
   bool is_stopped_ = false;
 };
 
