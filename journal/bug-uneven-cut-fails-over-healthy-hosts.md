@@ -60,4 +60,9 @@ The failover of one crashed host, of two, and of one just after a cut of the lea
   leader's host in service, because it misses rounds all the time.
 - The failure of a card within half a second of the leader's isolation waits for that time to end, if only the leader's host reports it.
 
+An interface card also reports itself as backlogged while its packets wait for suspected cards. With two of four hosts crashed, at 300 to 50,000 packets a second, that failed over no card, so it is unchanged.
+
+**Soak.** The etcd soak on three hosts, whose host cuts end unevenly, had 15 timeouts in 30 minutes before. With this rule alone it passed 22 minutes and 1,152 events, scaled to six CPUs of a shared machine.
+That is one run of a rare failure, so it does not prove the cause.
+
 **Tests.** `UnevenCutTest` has 120 of these cuts for each layout, and the random single-fault profile has brief uneven cuts. `test_uneven_cut.py` failed on 0.3.0 in both directions.

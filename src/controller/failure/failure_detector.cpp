@@ -213,9 +213,10 @@ void FailureDetector::find_one_way_members(const MemberTable& members, TimePoint
     }
     loss_time = std::max(loss_time.value_or(now), observation_time_);
     if (now - *loss_time >= timeouts_.get_heartbeat_timeout()) {
-      suspicions.try_emplace(
-          member.node_id, SuspicionCause::kLeaderLoss,
-          fmt::format("it has not heard the leader for {} ms", to_milliseconds(now - *loss_time)));
+      suspicions.insert(
+          {member.node_id,
+           {SuspicionCause::kLeaderLoss, fmt::format("it has not heard the leader for {} ms",
+                                                     to_milliseconds(now - *loss_time))}});
     }
   }
 }

@@ -22,8 +22,8 @@ TimePoint HostIsolationMonitor::process_timeouts(TimePoint now) {
   }
   for (const Member& member : state_.get_members()) {
     if (member.is_reachable() && member.address.host != get_host(self_)) {
-      NodeId& node =
-          hosts_.try_emplace(member.address.host, kNoNode, start_time_).first->second.probed_node;
+      NodeId& node = hosts_.try_emplace(member.address.host, Host{kNoNode, start_time_})
+                         .first->second.probed_node;
       if (peers_.get_record(member.node_id).last_message_time >=
           peers_.get_record(node).last_message_time) {
         node = member.node_id;

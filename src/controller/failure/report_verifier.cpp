@@ -274,8 +274,8 @@ void ReportVerifier::find_silent_siblings(NodeId node, const MemberTable& member
   }
   for (const NodeId sibling : siblings) {
     if (members.is_reachable(sibling)) {
-      suspicions.try_emplace(sibling, SuspicionCause::kUnansweredProbe,
-                             "no card of its host answered a probe");
+      suspicions.insert(
+          {sibling, {SuspicionCause::kUnansweredProbe, "no card of its host answered a probe"}});
     }
   }
 }
