@@ -1,3 +1,5 @@
+Superseded by [fragment reassembly](fragment-reassembly.md): no fragment is decided before its datagram is complete, and there are no fragment records.
+
 # Dropped fragments made the table nearly full
 
 **Found by.** An independent test of the clients and connectors.

@@ -1,3 +1,5 @@
+Superseded by [fragment reassembly](fragment-reassembly.md): no fragment is decided before its datagram is complete, and there are no fragment records.
+
 # A first fragment that timed out was reported as accepted
 
 **Found by.** An independent check of recorded client histories.

@@ -1,3 +1,5 @@
+Superseded by [fragment reassembly](fragment-reassembly.md): no fragment is decided before its datagram is complete, and there are no fragment records.
+
 # A failed request leaked a datagram's verdict, or hid its effect
 
 **Found by.** An independent test of earlier leads.

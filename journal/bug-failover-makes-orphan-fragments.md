@@ -1,3 +1,5 @@
+Superseded by [fragment reassembly](fragment-reassembly.md): no fragment is decided before its datagram is complete, and there are no fragment records.
+
 # A failover or a reused identifier made orphans of accepted fragments
 
 **Found by.** Independent tests of the bridge and of recorded client histories.

@@ -1,3 +1,5 @@
+Superseded by [fragment reassembly](fragment-reassembly.md): no fragment is decided before its datagram is complete, and there are no fragment records.
+
 # Partly open: fragmented checksums were not verified, and an incomplete datagram lent its verdict
 
 **Found by.** A review of the documented exceptions.

@@ -1,3 +1,5 @@
+Superseded by [fragment reassembly](fragment-reassembly.md): no fragment is decided before its datagram is complete, and there are no fragment records.
+
 # A full table failed a saved connection's fragments
 
 **Found by** an independent test of [the limit on fragment records](bug-first-fragments-fill-table.md), which caused it.

@@ -1,3 +1,5 @@
+Superseded by [fragment reassembly](fragment-reassembly.md): no fragment is decided before its datagram is complete, and there are no fragment records.
+
 # A repeated first fragment left its verdict to the next datagram
 
 **Found by.** An independent random test of fragments, run again after other fixes.

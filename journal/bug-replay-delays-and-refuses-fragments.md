@@ -1,3 +1,5 @@
+Superseded by [fragment reassembly](fragment-reassembly.md): no fragment is decided before its datagram is complete, and there are no fragment records.
+
 # `replay` delayed fragments past their record's timeout, and did not retry them
 
 **Found by** an independent test of the clients.

@@ -1,3 +1,5 @@
+Superseded by [fragment reassembly](fragment-reassembly.md): no fragment is decided before its datagram is complete, and there are no fragment records.
+
 # `replay` mixed datagrams after a hash collision
 
 **Found by** an independent test of the clients.

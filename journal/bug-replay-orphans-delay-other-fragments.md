@@ -1,3 +1,5 @@
+Superseded by [fragment reassembly](fragment-reassembly.md): no fragment is decided before its datagram is complete, and there are no fragment records.
+
 # Orphans in a capture make `replay` drop other fragments (open)
 
 **Found by** an independent test of the clients.

@@ -1,3 +1,5 @@
+Superseded by [fragment reassembly](fragment-reassembly.md): no fragment is decided before its datagram is complete, and there are no fragment records.
+
 # A stall orphaned a fragment of a reused identifier
 
 **Found by** an independent check of client histories.

@@ -13,7 +13,7 @@ foreach(module IN LISTS FLOWRING_MODULES)
 endforeach()
 
 # Fragments and replay are tested against the cards' connection tracking and overload detection.
-target_link_libraries(client_test PRIVATE flowring_conntrack)
+target_link_libraries(client_test PRIVATE flowring_service)
 target_link_libraries(traffic_test PRIVATE flowring_service PkgConfig::DPDK)
 
 # support/request_decoder.h uses the decoder of the service cards.

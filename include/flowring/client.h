@@ -65,8 +65,9 @@ struct DeviceIdentity {
 /// thread-safe: use one Client per thread, and call poll() or wait() while packets are pending.
 ///
 /// Every packet that submit() takes gets exactly one result, in any order. Packets of one
-/// connection that use the same ingress are decided in submission order, except for later
-/// fragments. When an interface card fails or leaves, its packets move to another one.
+/// connection that use the same ingress are decided in submission order; see
+/// get_completed_fragment_ids() for fragments. When an interface card fails or leaves, its packets
+/// move to another one.
 class Client {
  public:
   /// Connects to the cluster whose `client.toml` and `cluster.key` are in `cluster_directory`.
@@ -109,9 +110,10 @@ class Client {
   bool submit(std::size_t ingress_index, const RawFrame& frame, std::uint64_t packet_id);
   bool submit(std::size_t ingress_index, const ParsedPacket& packet, std::uint64_t packet_id);
 
-  /// If the fragment that was submitted last continues fragments that await their result, returns
-  /// the id of the first of those. It is then an orphan only if that one is.
-  std::optional<std::uint64_t> get_preceding_fragment_id() const;
+  /// If the fragment that was submitted last has completed its datagram, returns the ids of that
+  /// datagram's fragments, in submission order. They are decided like one packet in its position.
+  /// The result is valid until the next submit().
+  std::span<const std::uint64_t> get_completed_fragment_ids() const;
 
   /// Applies to each RawFrame that is submitted from now on. The default is kIgnore. The call is
   /// one store, so it can precede every frame.

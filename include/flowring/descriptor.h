@@ -9,7 +9,7 @@ namespace flowring {
 using Ipv4Address = std::array<std::uint8_t, 4>;
 using Ipv6Address = std::array<std::uint8_t, 16>;
 
-/// What a packet means to connection tracking. Values from 32 address fragment records.
+/// What a packet means to connection tracking.
 enum class PacketKind : std::uint8_t {
   kData = 0,  ///< A TCP segment with ACK and no SYN, FIN or RST; or any non-TCP, non-ICMP packet.
   kTcpSyn,
@@ -56,9 +56,9 @@ enum class PacketKind : std::uint8_t {
   kSctpHeartbeatRequest = kIcmpRequest,
   kSctpHeartbeatAck = kIcmpReply,
 
-  kLaterFragment = 32,    ///< Finds, or waits for, a fragment record.
-  kFragmentVerdict,       ///< Not a packet: stores the verdict in `sequence` as a fragment record.
-  kDeleteFragmentRecord,  ///< Deletes that verdict. `drop` means that there was none.
+  // The library makes these two from frames. Programs must not submit them.
+  kLaterFragment = 32,  ///< A fragment without the transport header.
+  kFragmentRequest,     ///< Not a packet: tells a datagram's owner of a fragment.
 };
 
 /// A bit that may be added to the `kind` of an IPv6 packet: an authentication header (AH) precedes

@@ -244,8 +244,8 @@ bool Client::submit(std::size_t ingress_index, const ParsedPacket& packet,
   return implementation_->core.submit(ingress_index, packet, packet_id, Clock::now());
 }
 
-std::optional<std::uint64_t> Client::get_preceding_fragment_id() const {
-  return implementation_->core.get_fragment_tracker().get_preceding_packet_id();
+std::span<const std::uint64_t> Client::get_completed_fragment_ids() const {
+  return implementation_->core.get_fragment_tracker().get_completed_packet_ids();
 }
 
 void Client::set_checksum_mode(ChecksumMode mode) { implementation_->checksum_mode = mode; }

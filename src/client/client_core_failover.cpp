@@ -9,7 +9,7 @@
 namespace flowring {
 namespace {
 
-/// Later fragments may be decided in any order, and can wait for a packet that is still queued.
+/// Fragment requests may be decided in any order, and can wait for a packet that is still queued.
 bool has_ordered_packet(const PacketBatch& batch) {
   if (!batch.has_descriptors) {
     return true;
@@ -17,7 +17,7 @@ bool has_ordered_packet(const PacketBatch& batch) {
   for (std::uint64_t mask = batch.pending_mask; mask != 0; mask &= mask - 1) {
     const std::uint8_t flags = batch.get_flags(std::countr_zero(mask));
     if (static_cast<PacketKind>(flags & FlowKey<Ipv4Address>::kKindMask) !=
-        PacketKind::kLaterFragment) {
+        PacketKind::kFragmentRequest) {
       return true;
     }
   }
@@ -151,7 +151,7 @@ void ClientCore::expire_queued_batches(Ingress& ingress) {
   }
 }
 
-/// Lets each ingress move to its new card if its previous one holds only later fragments.
+/// Lets each ingress move to its new card if its previous one holds only fragment requests.
 void ClientCore::release_ingresses() {
   std::bitset<kMaxIngressCount> is_releasable;
   for (const std::size_t index : active_indexes_) {

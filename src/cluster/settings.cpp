@@ -43,7 +43,7 @@ constexpr auto kDefinitions = std::to_array<SettingDefinition>({
     {"heartbeat_timeout_ms", &Settings::heartbeat_timeout, kMaxProtocolTimeoutMs,
      "The controller suspects a member that is silent this long"},
     {"fragment_timeout_ms", &Settings::fragment_timeout, kMaxProtocolTimeoutMs,
-     "How long a fragment waits for the first fragment of its datagram"},
+     "How long the fragments of an incomplete datagram wait for the others"},
     {"rejoin_delay_ms", &Settings::rejoin_delay, kMaxProtocolTimeoutMs,
      "Minimum duration of a suspicion; it doubles with each repeated one"},
     {"max_stall_ms", &Settings::max_stall, kMaxProtocolTimeoutMs,
@@ -105,9 +105,10 @@ constexpr auto kDefinitions = std::to_array<SettingDefinition>({
     {"sctp_heartbeat_sent_timeout_ms", SctpState::kHeartbeatSent, kMaxIdleTimeoutMs,
      "Idle timeout of SCTP after a path's first HEARTBEAT"},
     {"other_timeout_ms", &Timeouts::other_ms, kMaxIdleTimeoutMs, "Idle timeout of other protocols"},
-    {"fragment_record_timeout_ms", &Timeouts::fragment_record_ms, kMaxIdleTimeoutMs,
-     "How long the other fragments of a datagram find the verdict of the first"},
 });
+
+/// Stores and settings files of earlier releases have these. They are accepted and ignored.
+constexpr auto kObsoleteNames = std::to_array<std::string_view>({"fragment_record_timeout_ms"});
 
 constexpr std::array<std::pair<std::string_view, std::uint8_t>, 3> kPortSettingPrefixes{
     {{"tcp_port_", IPPROTO_TCP}, {"udp_port_", IPPROTO_UDP}, {"sctp_port_", IPPROTO_SCTP}}};
@@ -263,6 +264,9 @@ SettingValues get_setting_values(const Settings& settings) {
 }
 
 void set_setting_value(Settings& settings, const std::string& name, const std::string& value_text) {
+  if (std::ranges::find(kObsoleteNames, name) != kObsoleteNames.end()) {
+    return;
+  }
   for (const SettingDefinition& definition : kDefinitions) {
     if (definition.name == name) {
       const std::uint32_t value =

@@ -97,11 +97,9 @@ class PacketDecider {
         decision_.change = existing != nullptr ? RecordChange::kDelete : RecordChange::kNone;
         break;
       case PacketKind::kLaterFragment:
-        find_fragment_verdict(existing);
         break;
-      case PacketKind::kFragmentVerdict:
-      case PacketKind::kDeleteFragmentRecord:
-        change_fragment_verdict(existing);
+      case PacketKind::kFragmentRequest:
+        decision_.change = kIsIpv6<Address> ? RecordChange::kReassemble : RecordChange::kNone;
         break;
       case PacketKind::kRelated:
         apply_policy(TrackingState::kRelated, Reason::kRelated);
@@ -134,8 +132,7 @@ class PacketDecider {
       return false;
     }
     decision_.value = *existing;
-    decision_.has_expired = is_expired(key_, *existing, *rules_.timeouts,
-                                       is_connection(existing->state) ? submission_ms_ : now_ms_);
+    decision_.has_expired = is_expired(key_, *existing, *rules_.timeouts, submission_ms_);
     const bool is_usable =
         !decision_.has_expired &&
         revalidate_value(key_, decision_.value, decision_.device_path_id, rules_);
@@ -390,14 +387,6 @@ class PacketDecider {
   std::int64_t compute_extension_ms(std::uint32_t listed_ms) const;
   /// Creates a record, or replaces or prolongs the existing one.
   void store_loaded_record(const RecordValue* existing);
-
-  // Defined in packet_decider_fragments.cpp.
-  /// A fragment record holds only for the device paths that have its input group, and that the
-  /// policy treats as it does its own. IPv4 keys of different groups can be equal.
-  bool matches_fragment_path() const;
-  bool has_fragment_verdict() const;
-  void change_fragment_verdict(const RecordValue* existing);
-  void find_fragment_verdict(const RecordValue* existing);
 
   const FlowKey<Address>& key_;
   const PacketEvent event_;

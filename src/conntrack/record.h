@@ -12,7 +12,6 @@ namespace flowring {
 enum class RecordState : std::uint8_t {
   kEmpty = 0,  ///< An unused table slot.
   kTombstone,  ///< A deleted record.
-  kFragment,
   kUnreplied,  ///< Also a TCP connection that was picked up in mid-stream, until its first reply.
   kReplied,
   kSynSent,
@@ -69,15 +68,13 @@ struct RecordValue {
   /// kDirtyFlag: a replica may not have acknowledged this value. Only the service card uses it.
   static constexpr std::uint8_t kDirtyFlag = 0x80;
 
-  /// Bits of `shared_flags`; the others belong to the protocol's state machine. In a kFragment
-  /// record, `shared_flags` is the datagram's Verdict instead: see fragment_record.h.
+  /// Bits of `shared_flags`; the others belong to the protocol's state machine.
   /// kOriginReversedFlag: the high endpoint of the key opened the connection.
   static constexpr std::uint8_t kOriginReversedFlag = 0x01;
   /// kReplySeenFlag: a valid packet has travelled in the reply direction.
   static constexpr std::uint8_t kReplySeenFlag = 0x02;
   /// kExactAgeFlag: no packet has restarted the idle timer since the last replicated write, so a
-  /// repair need not restart it (rule 9). Such a record never has kSteadyFlag. No Verdict of a
-  /// fragment has this bit.
+  /// repair need not restart it (rule 9). Such a record never has kSteadyFlag.
   static constexpr std::uint8_t kExactAgeFlag = 0x80;
 
   /// Bits of `extra_flags`.
@@ -119,10 +116,7 @@ struct RecordValue {
   bool is_authenticated() const { return (extra_flags & kAuthenticatedFlag) != 0; }
   bool has_lost_acks() const { return (extra_flags & kLostAcksFlag) != 0; }
   bool is_listed() const { return (local_flags & kListedFlag) != 0; }
-  /// No packet restarts the timer of a fragment record, so it needs no kExactAgeFlag.
-  bool has_exact_age() const {
-    return (shared_flags & kExactAgeFlag) != 0 || state == RecordState::kFragment;
-  }
+  bool has_exact_age() const { return (shared_flags & kExactAgeFlag) != 0; }
 
   bool has_saved_state() const {
     return (local_flags & kDirtyFlag) == 0 || (extra_flags & kSavedStateFlag) != 0;

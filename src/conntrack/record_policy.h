@@ -77,8 +77,7 @@ bool revalidate_value(const FlowKey<Address>& key, RecordValue& value, DevicePat
     return find_opening_match(policy, key, value, path_id, rules).is_accepted;
   };
   const Policy* const filter = find_retention_filter(rules, value.policy_generation);
-  const bool is_retained =
-      value.state == RecordState::kFragment || (filter != nullptr && is_accepted(*filter));
+  const bool is_retained = filter != nullptr && is_accepted(*filter);
   if (!is_retained && !is_accepted(*rules.policy)) {
     return false;
   }

@@ -114,8 +114,8 @@ class KeyFilter {
   std::array<Words, 2> masks_;
 };
 
-/// Returns false for empty slots, tombstones and fragment records.
-constexpr bool is_connection(RecordState state) { return state > RecordState::kFragment; }
+/// Returns false for empty slots and tombstones.
+constexpr bool is_connection(RecordState state) { return is_live_state(state); }
 
 inline constexpr std::uint32_t kLinuxCloseTimeoutMs = 10'000;
 

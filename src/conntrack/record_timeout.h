@@ -42,9 +42,6 @@ inline std::uint32_t get_state_timeout_ms(const FlowKey<Address>& key, const Rec
   if (value.state >= RecordState::kSynSent) {
     return timeouts.tcp_half_open_ms;
   }
-  if (value.state == RecordState::kFragment) {
-    return timeouts.fragment_record_ms;
-  }
   if (key.protocol == ip_protocol::kTcp) {
     return is_aborted_pickup(value) ? timeouts.tcp_closed_ms : timeouts.tcp_picked_up_ms;
   }

@@ -33,8 +33,6 @@ struct Timeouts {
   std::array<std::uint32_t, kSctpStateCount> sctp_ms = {10'000, 3'000, 3'000, 210'000,
                                                         3'000,  3'000, 3'000, 30'000};
   std::uint32_t other_ms = 600'000;
-  /// How long after its first fragment the other fragments of a datagram find its verdict.
-  std::uint32_t fragment_record_ms = 2'000;
   /// Searched linearly.
   std::vector<PortTimeout> port_overrides;
 

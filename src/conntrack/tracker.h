@@ -61,17 +61,14 @@ struct DevicePathIds {
 /// What the caller must do with Decision::value before it releases the verdict.
 enum class RecordChange : std::uint8_t {
   kNone,
-  kLocal,   ///< Store the value without replicating it.
-  kWrite,   ///< Replace the existing record's value and replicate it.
-  kCreate,  ///< Insert a record and replicate it. Only if `existing` is nullptr.
-  kDelete,  ///< Delete the existing record and replicate that.
-  /// Decide the packet again when its fragment record is created or written, or answer
-  /// kOrphanFragmentVerdict after the fragment timeout.
-  kAwaitFragment,
+  kLocal,       ///< Store the value without replicating it.
+  kWrite,       ///< Replace the existing record's value and replicate it.
+  kCreate,      ///< Insert a record and replicate it. Only if `existing` is nullptr.
+  kDelete,      ///< Delete the existing record and replicate that.
+  kReassemble,  ///< The request is for the FragmentTable, and concerns no record.
 };
 
 inline constexpr std::uint32_t kNoRule = UINT32_MAX;
-inline constexpr Verdict kOrphanFragmentVerdict = make_verdict(Action::kDrop, Reason::kUnknown);
 
 struct Decision {
   RecordValue value;         ///< Valid for kLocal, kWrite and kCreate.

@@ -91,22 +91,15 @@ FragmentChecksum compute_first_fragment_checksum(const TransportSegment& segment
   using enum FragmentChecksum::Type;
   const PacketView& bytes = segment.bytes;
   const bool may_be_zero = mode == ChecksumMode::kVerifyUnlessOffloaded;
-  if (is_cut_short(bytes)) {
+  if (is_cut_short(bytes) || omits_checksum(segment)) {
     return {};
-  }
-  const auto min_length = static_cast<std::uint32_t>(
-      extension_length + (segment.protocol == ip_protocol::kUdp   ? bytes.read_uint16(4)
-                          : segment.protocol == ip_protocol::kTcp ? 4 * (bytes.read_uint8(12) >> 4U)
-                                                                  : 0));
-  if (omits_checksum(segment)) {
-    return {.type = kOmitted, .min_length = min_length};
   }
   if (segment.protocol == ip_protocol::kSctp) {
     const auto checksum = bytes.read_raw<std::uint32_t>(kSctpChecksumOffset);
     return {may_be_zero && checksum == 0 ? kNone : kCrc, 0, compute_sctp_crc(bytes), ~checksum};
   }
   const std::optional<std::size_t> offset = get_checksum_offset(segment.protocol);
-  if (!offset || (may_be_zero && bytes.read_uint16(*offset) == 0)) {
+  if (!offset || (may_be_zero && *offset < bytes.get_length() && bytes.read_uint16(*offset) == 0)) {
     return {};
   }
   if (segment.protocol == ip_protocol::kIcmp) {
@@ -114,7 +107,7 @@ FragmentChecksum compute_first_fragment_checksum(const TransportSegment& segment
   }
   const std::size_t sum = fold_words(bytes) + fold_words(addresses) + segment.protocol +
                           kChecksumModulus - extension_length;
-  return {kSumWithLength, static_cast<std::uint16_t>(sum % kChecksumModulus), 0, 0, min_length};
+  return {kSumWithLength, static_cast<std::uint16_t>(sum % kChecksumModulus)};
 }
 
 FragmentChecksum compute_later_fragment_checksum(PacketView data, ChecksumMode mode) {
@@ -129,10 +122,6 @@ FragmentChecksum compute_later_fragment_checksum(PacketView data, ChecksumMode m
 bool has_bad_datagram_checksum(std::span<const FragmentHeader> fragments) {
   using enum FragmentChecksum::Type;
   const FragmentChecksum& first = fragments.front().checksum;
-  if (const bool is_short = fragments.back().extent.end < first.min_length;
-      is_short || first.type == kOmitted) {
-    return is_short;
-  }
   std::uint64_t sum = first.type == kSumWithLength ? fragments.back().extent.end : 0;
   std::uint32_t crc = 0;
   for (const FragmentHeader& fragment : fragments) {

@@ -120,6 +120,18 @@ void separate_opposite_queries(const Aes128& cipher, const Descriptor<Address>& 
   }
 }
 
+/// Keeps the order of the descriptor's bytes, and makes the id from those after the KeyRemainder.
+[[gnu::noinline]] void convert_fragment_request(const Aes128& cipher,
+                                                const Ipv6Descriptor& descriptor,
+                                                StoredRequest<Ipv6Address>& request) {
+  const __m128i id = cipher.encrypt_block(load_value<__m128i>(&descriptor, sizeof(KeyRemainder)) &
+                                          make_block(UINT64_MAX, kTailKeyMask));
+  std::memcpy(&request.id, &id, sizeof(FlowId));
+  set_fields(request, descriptor.sequence, request.flags & ~request_format::kReversed,
+             request_format::kIpv6);
+  request.remainder = get_remainder(load_value<FlowKey<Ipv6Address>>(&descriptor));
+}
+
 /// Returns true for ICMP, and for IPv6 with kAuthenticationHeaderFlag. It takes one comparison.
 template <typename Address>
 bool needs_adjustment(const Descriptor<Address>& descriptor) {
@@ -135,6 +147,12 @@ bool needs_adjustment(const Descriptor<Address>& descriptor) {
 template <typename Address>
 [[gnu::noinline]] void adjust_request(const Aes128& cipher, const Descriptor<Address>& descriptor,
                                       StoredRequest<Address>& request) {
+  if constexpr (kIsIpv6<Address>) {
+    if (request.get_kind() == PacketKind::kFragmentRequest) {
+      convert_fragment_request(cipher, descriptor, request);
+      return;
+    }
+  }
   if (descriptor.protocol == ip_protocol::kIcmpOf<Address>) {
     separate_opposite_queries(cipher, descriptor, request);
   }
@@ -166,6 +184,14 @@ void FlowHasher::make_requests(std::span<const Descriptor<Address>> descriptors,
       adjust_request(cipher, descriptors[index], output[index]);
     }
   }
+}
+
+Ipv6Request FlowHasher::restore_fragment_request(const StoredRequest<Ipv6Address>& stored) const {
+  FlowKey<Ipv6Address> key = restore_key<Ipv6Address>(stored.id, &stored.remainder);
+  const __m128i block = ipv6_cipher_.decrypt_block(load_block(&stored.id));
+  std::memcpy(reinterpret_cast<char*>(&key) + sizeof(KeyRemainder), &block, sizeof block);
+  key.flags = stored.flags;
+  return {key, stored.id, stored.sequence, false};
 }
 
 template <typename Address>

@@ -21,7 +21,8 @@ using HashKey = std::array<std::uint8_t, 16>;
 /// the other 16 bytes, which decryption returns.
 ///
 /// Endpoints are ordered by their address as a little-endian integer, then by their port.
-/// Opposite ICMP queries have different ids even if their keys are equal.
+/// Opposite ICMP queries have different ids even if their keys are equal. The id of a
+/// kFragmentRequest is the encryption of the last 16 bytes of its key: see fragment_request.h.
 class FlowHasher {
  public:
   explicit FlowHasher(const HashKey& key);
@@ -40,6 +41,9 @@ class FlowHasher {
   Request<Address> restore_request(const StoredRequest<Address>& stored) const {
     const KeyRemainder* remainder = nullptr;
     if constexpr (kIsIpv6<Address>) {
+      if (stored.get_kind() == PacketKind::kFragmentRequest) [[unlikely]] {
+        return restore_fragment_request(stored);
+      }
       remainder = &stored.remainder;
     }
     FlowKey<Address> key = restore_key<Address>(stored.id, remainder);
@@ -47,7 +51,7 @@ class FlowHasher {
     return {key, stored.id, stored.sequence, (stored.format & request_format::kAuthenticated) != 0};
   }
 
-  /// Returns the key of `id`, without per-packet flags. Only IPv6 reads `*remainder`.
+  /// Returns the key of `id`, without flags. Only IPv6 reads `*remainder`.
   template <typename Address>
   FlowKey<Address> restore_key(const FlowId& id, const KeyRemainder* remainder) const {
     FlowKey<Address> key;
@@ -65,11 +69,13 @@ class FlowHasher {
       block = ipv4_cipher_.decrypt_block(block);
       std::memcpy(&key, &block, sizeof key);
     }
-    key.flags &= FlowKey<Address>::kFragmentFlag;
+    key.flags = 0;
     return key;
   }
 
  private:
+  Ipv6Request restore_fragment_request(const StoredRequest<Ipv6Address>& stored) const;
+
   static __m128i load_block(const void* bytes) {
     return _mm_loadu_si128(static_cast<const __m128i_u*>(bytes));
   }

@@ -15,8 +15,6 @@ namespace flowring {
 template <typename Address>
 struct FlowKey {
   static constexpr std::uint8_t kKindMask = 0x3F;
-  /// The one bit of `flags` that belongs to the key: it separates fragment records from flows.
-  static constexpr std::uint8_t kFragmentFlag = 0x20;
   /// An earlier attempt of this packet may have been applied.
   static constexpr std::uint8_t kResentFlag = 0x40;
   /// The packet travels from the high endpoint to the low one.
@@ -31,11 +29,10 @@ struct FlowKey {
   std::uint8_t flags;
 };
 
-/// Compares two keys in full, ignoring the per-packet bits of `flags`.
+/// Compares two keys in full, ignoring `flags`.
 template <typename Address>
 inline bool is_same_flow(const FlowKey<Address>& left, const FlowKey<Address>& right) {
-  constexpr auto kLastWordMask = static_cast<std::int64_t>(
-      std::uint64_t{FlowKey<Address>::kFragmentFlag} << 56U | ((std::uint64_t{1} << 56U) - 1));
+  constexpr auto kLastWordMask = (std::int64_t{1} << 56U) - 1;
   const auto compute_difference = [&](std::size_t offset) {
     __m128i left_block;
     __m128i right_block;

@@ -15,8 +15,7 @@ namespace flowring::key_layout {
 /// The last 8 bytes of a key are its tail: ports, zone, protocol and flags.
 inline constexpr std::uint64_t kTailReversedBit = std::uint64_t{FlowKey<Ipv4Address>::kReversedFlag}
                                                   << 56U;
-inline constexpr std::uint64_t kTailKeyMask =
-    std::uint64_t{FlowKey<Ipv4Address>::kFragmentFlag} << 56U | ((std::uint64_t{1} << 56U) - 1);
+inline constexpr std::uint64_t kTailKeyMask = (std::uint64_t{1} << 56U) - 1;
 
 /// Byte shuffles of an IPv4 tuple. The first two put (address << 16 | port) in both halves.
 inline __m128i get_source_shuffle() {

@@ -50,14 +50,10 @@ constexpr bool is_tcp_reset(PacketKind kind) {
          kind == PacketKind::kTcpRstAtSegmentEnd;
 }
 
-constexpr bool is_deletion(PacketKind kind) {
-  return kind == PacketKind::kDeleteRecord || kind == PacketKind::kDeleteFragmentRecord;
-}
-
 /// Returns false for the auxiliary steps of a packet and for commands, so each packet counts once.
 constexpr bool is_counted_packet(PacketKind kind) {
-  return !is_lookup(kind) && kind != PacketKind::kFragmentVerdict && !is_deletion(kind) &&
-         kind != PacketKind::kLoadRecord;
+  return !is_lookup(kind) && kind != PacketKind::kFragmentRequest &&
+         kind != PacketKind::kDeleteRecord && kind != PacketKind::kLoadRecord;
 }
 
 /// Returns true if the policy alone decides the packet, without a record.

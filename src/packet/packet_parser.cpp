@@ -72,16 +72,60 @@ TransportSegment get_segment(const IpHeader<Address>& header, PacketView packet)
           header.has_more_fragments};
 }
 
+constexpr std::size_t kTcpHeaderLength = 20;
+/// The only offset at which a fragment can begin before the TCP flags.
+constexpr std::size_t kTcpSplitOffset = 8;
+
+/// Applies Linux's rules for single fragments to `header`. Returns false if it drops the fragment.
 template <typename Address>
-FragmentHeader make_fragment_header(const IpHeader<Address>& header) {
-  // IPv6's length field omits the fixed header, and reassembly removes the fragment header.
-  constexpr std::size_t kOmittedLength = kIsIpv6<Address> ? 48 : 0;
+bool normalize_fragment(IpHeader<Address>& header) {
   const std::size_t length =
       header.total_length - std::min(header.fragment_data_offset, header.total_length);
-  return {header.fragment_id,
-          {header.fragment_offset, static_cast<std::uint32_t>(header.fragment_offset + length),
-           header.has_more_fragments},
-          static_cast<std::uint32_t>(header.fragment_data_offset - kOmittedLength)};
+  const std::size_t end = header.fragment_offset + length;
+  if constexpr (kIsIpv6<Address>) {
+    // Such a first fragment is not reassembled (RFC 8200, section 4.5), and so is invalid.
+    if (header.fragment_offset == 0 && header.protocol == ip_protocol::kTcp &&
+        header.total_length < header.header_length + kTcpHeaderLength) {
+      header.has_more_fragments = false;
+    }
+  } else if (header.has_more_fragments && end / 8 * 8 >= kTcpHeaderLength) {
+    // The frame is forwarded with the excess bytes, so those must not be in a transport header.
+    header.total_length -= end % 8;
+  }
+  return (kIsIpv6<Address> ? end : length) <= UINT16_MAX;
+}
+
+template <typename Address>
+FragmentHeader make_fragment_header(const IpHeader<Address>& header, PacketView packet) {
+  // IPv6's length field omits the fixed header, and reassembly removes the fragment header.
+  constexpr std::size_t kOmittedLength = kIsIpv6<Address> ? 48 : 0;
+  constexpr unsigned kEcnMask = kIsIpv6<Address> ? 0x30 : 0x03;
+  const auto saturate_length = [](std::size_t length) {
+    return static_cast<std::uint16_t>(std::min<std::size_t>(length, UINT16_MAX));
+  };
+  const PacketView data = packet.get_suffix(header.fragment_data_offset);
+  FragmentHeader fragment{
+      .datagram_id = header.fragment_id,
+      .extent = {header.fragment_offset,
+                 static_cast<std::uint32_t>(header.fragment_offset + data.get_length()),
+                 header.has_more_fragments},
+      .header_length = saturate_length(header.fragment_data_offset - kOmittedLength),
+      .is_ecn_capable = (packet.read_uint8(1) & kEcnMask) != 0};
+  const bool is_tcp = header.protocol == ip_protocol::kTcp;
+  if (header.fragment_offset == 0 && (is_tcp || header.protocol == ip_protocol::kUdp)) {
+    const PacketView segment = packet.get_suffix(header.header_length);
+    fragment.min_length =
+        saturate_length(header.header_length - header.fragment_data_offset +
+                        (is_tcp ? 4 * (segment.read_uint8(12) >> 4U) : segment.read_uint16(4)));
+  }
+  if (!kIsIpv6<Address> && is_tcp) {
+    fragment.splits_tcp_header = fragment.extent == FragmentExtent{0, kTcpSplitOffset, true};
+    if (fragment.splits_tcp_header || header.fragment_offset == kTcpSplitOffset) {
+      fragment.tcp_bytes = data.read_raw<decltype(fragment.tcp_bytes)>(
+          fragment.splits_tcp_header ? kPortsLength : 0);
+    }
+  }
+  return fragment;
 }
 
 constexpr std::size_t kRedirectHeaderLength = 40;
@@ -148,15 +192,14 @@ template <typename Address>
       has_bad_ipv4_checksum(packet.get_prefix(header.header_length), frame.checksum_mode)) {
     return kMalformedVerdict;
   }
-  packet = packet.get_prefix(header.total_length);
-  // This fragment could overwrite the TCP flags of an accepted first fragment (RFC 1858).
-  if (header.protocol == ip_protocol::kTcp && header.fragment_offset == 8) {
+  if ((header.has_more_fragments || header.fragment_offset != 0) && !normalize_fragment(header)) {
     return kMalformedVerdict;
   }
+  packet = packet.get_prefix(header.total_length);
   if (header.fragment_offset != 0) {
     PacketSteps<Address> steps(
         make_descriptor(header, {{}, PacketKind::kLaterFragment}, frame.zone));
-    steps.fragment = make_fragment_header(header);
+    steps.fragment = make_fragment_header(header, packet);
     steps.fragment.checksum = compute_later_fragment_checksum(
         packet.get_suffix(header.fragment_data_offset), frame.checksum_mode);
     return steps;
@@ -179,8 +222,9 @@ template <typename Address>
                            needs_checksum(frame.checksum_mode, header.protocol, transport.kind) &&
                            !header.has_remaining_route;
   Descriptor<Address> descriptor = make_descriptor(header, transport, frame.zone);
+  const bool is_last_hop = frame.is_routed && header.hop_limit <= 1;
   if (transport.kind != PacketKind::kTruncated &&
-      ((frame.is_routed && header.hop_limit <= 1) ||
+      (is_last_hop ||
        (is_verified && has_bad_transport_checksum(segment, addresses, frame.checksum_mode)))) {
     transport.kind = PacketKind::kInvalid;
     invalidate_descriptor(descriptor);
@@ -198,7 +242,8 @@ template <typename Address>
     steps.get_descriptor().reserved = read_sctp_verification_tag(segment);
   }
   if (header.has_more_fragments) {
-    steps.fragment = make_fragment_header(header);
+    steps.fragment = make_fragment_header(header, packet);
+    steps.fragment.splits_tcp_header &= !is_last_hop && transport.kind != PacketKind::kTruncated;
     if (is_verified) {
       steps.fragment.checksum = compute_first_fragment_checksum(
           segment, addresses, header.header_length - header.fragment_data_offset,

@@ -31,7 +31,23 @@ inline constexpr Verdict kMalformedVerdict = make_verdict(Action::kDrop, Reason:
 /// The steps of an IP packet, or kNotIpVerdict, or kMalformedVerdict for a bad IP header.
 struct ParsedPacket : std::variant<Verdict, Ipv4PacketSteps, Ipv6PacketSteps> {
   using variant::variant;
+
+  bool is_fragment() const {
+    const auto* ipv4_steps = std::get_if<Ipv4PacketSteps>(this);
+    const auto* ipv6_steps = std::get_if<Ipv6PacketSteps>(this);
+    return ipv4_steps != nullptr ? ipv4_steps->is_fragment()
+                                 : ipv6_steps != nullptr && ipv6_steps->is_fragment();
+  }
+  /// Requires an IP packet.
+  AnyPacketSteps get_steps() const {
+    const auto* ipv4_steps = std::get_if<Ipv4PacketSteps>(this);
+    return ipv4_steps != nullptr ? AnyPacketSteps(*ipv4_steps) : std::get<Ipv6PacketSteps>(*this);
+  }
 };
+
+inline ParsedPacket make_parsed_packet(const AnyPacketSteps& steps) {
+  return std::visit([](const auto& value) { return ParsedPacket(value); }, steps);
+}
 
 /// Accepts any bytes and never throws. A frame of an unsupported link type is not IP.
 ParsedPacket parse_packet(const CapturedFrame& frame);

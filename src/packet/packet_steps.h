@@ -21,7 +21,7 @@ namespace flowring {
 ///   most packets            the tuple
 ///   ICMP error              kRelatedLookup, then kRelated or kUnrelated
 ///   first fragment          the steps of its datagram
-///   later fragment          kLaterFragment, with the zone and the addresses for FragmentTracker
+///   later fragment          kLaterFragment, with the zone and the addresses of its DatagramKey
 template <typename Address>
 class PacketSteps {
  public:

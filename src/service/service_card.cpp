@@ -84,6 +84,7 @@ class ServiceCard::Implementation final : public MemberAgent::Listener {
     if (!change.partitions.empty()) {
       output_commit_.handle_assignment_change(state_);
       executor_.schedule_full_retry();
+      executor_.redirect_fragments(change.partitions);
     }
     if (change.has_member_change) {
       peers_.remove_former_members();
@@ -129,7 +130,8 @@ class ServiceCard::Implementation final : public MemberAgent::Listener {
     statistics.counters.insert({
         {"expired_record_count",
          sweeper_.get_deleted_record_count() + policy_sweeper_.get_deleted_record_count()},
-        {"orphan_fragment_count", executor_.get_orphan_fragment_count()},
+        {"orphan_fragment_count", executor_.get_fragment_table().get_orphan_count()},
+        {"evicted_fragment_count", executor_.get_fragment_table().get_evicted_count()},
         {"flow_id_collision_count", executor_.get_collision_count()},
         {"stream_item_count", peers_.get_sent_item_count()},
         {"discarded_write_count", stream_receiver_.get_discarded_write_count()},
@@ -144,6 +146,7 @@ class ServiceCard::Implementation final : public MemberAgent::Listener {
         {"table_bytes", statistics.table_bytes},
         {"waiting_verdict_count", output_commit_.count_waiting_verdicts()},
         {"held_request_count", executor_.get_held_request_count()},
+        {"held_fragment_count", executor_.get_fragment_table().get_fragment_count()},
     });
   }
 

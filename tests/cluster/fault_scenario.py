@@ -23,7 +23,7 @@ SETTINGS = {
     "rejoin_delay_ms": 200,
     "max_hold_ms": 120_000,
     **dict.fromkeys(IDLE_TIMEOUT_SETTINGS, 3_600_000),
-    **{f"{name}_timeout_ms": 3_600_000 for name in ("icmp", "other", "fragment_record")},
+    **{f"{name}_timeout_ms": 3_600_000 for name in ("icmp", "other")},
 }
 LOAD_ARGUMENTS = (
     "--connections=5k", "--packet-rate=6k", "--connection-rate=500", "--duration=1000",

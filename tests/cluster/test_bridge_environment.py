@@ -127,11 +127,7 @@ def test_backlog_keeps_the_order_of_fragments_and_whole_datagrams(topology, clus
         packets += [FLOW.build_ip(UDP, FLOW.pack_udp(identifier))]
     frames = [build_frame(packet, 0x0800) for packet in packets]
     received = exchange_ordered_frames(topology.subscriber, topology.server, frames, len(frames))
-    # A last fragment keeps its position only if its first still waits for a verdict or the device.
-    assert [frame for frame in received if frame not in frames[1::3]] == [
-        frame for frame in frames if frame not in frames[1::3]]
-    assert all(received.index(first) < received.index(last)
-               for first, last in zip(frames[::3], frames[1::3]))
+    assert received == frames
 
 
 @on_one_backend
@@ -150,9 +146,7 @@ def test_corrupt_fragmented_packet_creates_no_record(topology, cluster):
     bridge = start_bridge(cluster)
     fragments = FLOW.build_fragments(TCP, FLOW.pack_tcp(SYN, length=100), identifier=1)
     frames = [build_frame(packet, 0x0800) for packet in (*fragments, FLOW.build_udp())]
-    # Only the fragments that the bridge reads within 2 ms are verified together.
-    assert exchange_frames(topology.subscriber, topology.server, frames, 1,
-                           stopped_process=bridge) == {frames[-1]}
+    assert exchange_frames(topology.subscriber, topology.server, frames, 1) == {frames[-1]}
     stop_bridge(bridge)
     listing = cluster.run("conntrack", "-L", "-p", "tcp").stdout
     assert "SYN_SENT" not in listing

@@ -30,14 +30,16 @@ def build_fragment_frames(flow, identifier, words=(0x0800,)):
 
 
 def test_fragment_does_not_pass_from_a_denied_device(topology, cluster):
-    cluster.run("settings", "set", "fragment_record_timeout_ms=600000")
+    cluster.run("settings", "set", "fragment_timeout_ms=5000", "max_hold_ms=6000")
     load_rules(cluster, "iifgroup 1 accept")
     bridge = start_bridge(cluster)
     first, last = build_fragment_frames(FLOW, 1)
-    assert exchange_frames(topology.subscriber, topology.server, [first], 1) == {first}
+    hosts = topology.subscriber, topology.server
     exchange_frames(topology.server, topology.subscriber, [last], 0)
+    marker = build_frame(FLOW.build_udp(), 0x0800)
+    assert exchange_frames(*hosts, [first, marker], 1) == {marker}
+    assert exchange_frames(*hosts, [last], 2) == {first, last}
     wait_for_frame_count(cluster, 1, ["dropped"], 1)
-    assert exchange_frames(topology.subscriber, topology.server, [last], 1) == {last}
     stop_bridge(bridge)
 
 
@@ -62,19 +64,21 @@ def test_threads_keep_fragmented_and_whole_datagrams_in_order(topology, cluster)
         for flow, ether_type in [(FLOW, 0x0800), (Direction("2001:db8::1", "2001:db8::2"), 0x86DD)]:
             frames = []
             for identifier in range(len(tags) * 10, len(tags) * 10 + 10):
-                frames += [build_fragment_frames(flow, identifier, (*tags, ether_type))[0],
+                frames += [*build_fragment_frames(flow, identifier, (*tags, ether_type)),
                            build_frame(flow.build_udp(), *tags, ether_type)]
             hosts = topology.subscriber, topology.server
             assert exchange_ordered_frames(*hosts, frames, len(frames)) == frames
 
 
-def test_packet_does_not_overtake_a_first_fragment_that_awaits_its_checksum(topology, cluster):
-    bridge = start_bridge(cluster)
-    first, _ = FLOW.build_fragments(TCP, FLOW.build_tcp(SYN, 0, 0, 100)[20:], identifier=1)
-    packets = first, FLOW.build_tcp(RST, 1), FLOW.build_udp()
-    frames = [build_frame(packet, 0x0800) for packet in packets]
+def test_packet_does_not_overtake_a_datagram_with_spaced_fragments(topology, cluster):
+    cluster.run("settings", "set", "fragment_timeout_ms=5000", "max_hold_ms=6000")
+    start_bridge(cluster)
+    first, last = FLOW.build_fragments(TCP, FLOW.build_tcp(SYN, 0, 0, 100)[20:], identifier=1)
+    first, marker, last, reset = (build_frame(packet, 0x0800) for packet in (
+        first, FLOW.build_udp(), last, FLOW.build_tcp(RST, 1)))
     hosts = topology.subscriber, topology.server
-    assert exchange_frames(*hosts, frames, 3, stopped_process=bridge) == set(frames)
+    assert exchange_frames(*hosts, [first, marker], 1) == {marker}
+    assert exchange_ordered_frames(*hosts, [last, reset], 3) == [first, last, reset]
 
 
 # The first case reaches the limit of a client, and the second that of the service cards.
@@ -87,7 +91,7 @@ def test_early_fragment_displaces_the_oldest_orphan(
     cluster.run_up("--service-cards", 3)
     cluster.run("settings", "set", "fragment_timeout_ms=29000", "max_hold_ms=30000",
                 *(f"{name}_timeout_ms=600000" for name in (
-                    "fragment_record", "tcp_half_open", "tcp_half_closed", "tcp_closed",
+                    "tcp_half_open", "tcp_half_closed", "tcp_closed",
                     "udp_unreplied", "udp_replied", "icmp", "other", "dns")))
     load_rules(cluster, "iifgroup 1 accept")
     start_bridge(cluster, "--threads", thread_count)

@@ -35,8 +35,7 @@ def fill_disk(cluster):
 @pytest.mark.parametrize("store", ["sqlite", "etcd"])
 def test_card_fails_over_on_a_full_disk(small_disk_cluster, tmp_path, store):
     cluster = small_disk_cluster
-    cluster.run_up("--metadata-store", store, "--set", "max_hold_ms=9000",
-                   "fragment_record_timeout_ms=18000")
+    cluster.run_up("--metadata-store", store, "--set", "max_hold_ms=9000")
     fill_disk(cluster)
     policy_path = tmp_path / "policy.nft"
     policy = cluster.run("policy", "show").stdout

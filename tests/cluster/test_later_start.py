@@ -32,6 +32,7 @@ def test_up_does_not_resume_a_pickup(cluster):
 
 
 def test_up_checks_its_options_against_the_stored_settings(cluster):
+    # The second setting is obsolete, and must not keep a store from opening.
     cluster.run("settings", "set", "max_hold_ms=9000", "fragment_record_timeout_ms=40000",
                 "heartbeat_timeout_ms=10000")
     cluster.run("down")
@@ -42,8 +43,7 @@ def test_up_checks_its_options_against_the_stored_settings(cluster):
 
 
 def test_named_hold_time_keeps_the_chosen_fragment_timeout(start_cluster):
-    cluster = start_cluster("--metadata-store=etcd", "--set", "max_hold_ms=9000",
-                            "fragment_record_timeout_ms=40000")
+    cluster = start_cluster("--metadata-store=etcd", "--set", "max_hold_ms=9000")
     assert cluster.run_json("settings", "show")["fragment_timeout_ms"] > 2000
 
 

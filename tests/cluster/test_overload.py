@@ -18,7 +18,7 @@ SETTINGS = [
     f"--set={assignment}"
     for assignment in (
         "suspicion_timeout_ms=1000", "lease_duration_ms=500", "max_hold_ms=3000",
-        "heartbeat_timeout_ms=3000", "fragment_record_timeout_ms=6000",
+        "heartbeat_timeout_ms=3000",
         "tcp_half_open_timeout_ms=600000", "udp_unreplied_timeout_ms=600000",
     )
 ]

@@ -3,7 +3,6 @@ import signal
 import subprocess
 from random import Random
 
-from known_issue import check_promise, mark_known_issue
 from replay_client import (
     DENIED, ESTABLISHED, INVALID, NEW, UNKNOWN, parse_verdicts, replay_packets,
 )
@@ -51,28 +50,44 @@ def test_checksums_are_verified_on_request_unless_offloaded(cluster):
     assert replay_packets(cluster, packets[:1], "--zone", 1) == [NEW]
 
 
-def test_fragments_meet_through_the_cluster_and_free_their_identifier(cluster):
-    cluster.run("settings", "set", "fragment_record_timeout_ms=600000")
+def test_fragments_meet_through_the_cluster_and_free_their_identifier(cluster, tmp_path):
+    cluster.run("settings", "set", "fragment_timeout_ms=8000", "max_hold_ms=9000")
+    fragments = CLIENT.build_fragments(UDP, CLIENT.pack_udp(150), identifier=1)
+    clients = []
+    for index, fragment in enumerate(fragments):
+        (tmp_path / f"{index}.pcap").write_bytes(pack_capture([fragment]))
+        clients.append(cluster.start("replay", tmp_path / f"{index}.pcap"))
+    assert [parse_verdicts(client.communicate(timeout=60)[0]) for client in clients] == [[NEW]] * 3
+    cluster.run("settings", "set", "fragment_timeout_ms=100")
+    assert replay_packets(cluster, fragments[1:]) == [UNKNOWN] * 2
+    assert cluster.run("conntrack", "-C").stdout.split() == ["1"]
+
+
+def test_incomplete_or_overlapping_datagram_creates_no_record(cluster):
     first, middle, last = CLIENT.build_fragments(UDP, CLIENT.pack_udp(150), identifier=1)
-    verdicts = [replay_packets(cluster, [fragment]) for fragment in (first, middle, last, last)]
-    assert verdicts == [[NEW], [NEW], [NEW], [UNKNOWN]]
-    assert cluster.get_status()["connection_count"] == 3  # With two empty fragment records.
+    overlap = CLIENT.build_fragments(UDP, CLIENT.pack_udp(150), identifier=1, size=72)[1]
+    assert replay_packets(cluster, [first, middle]) == [UNKNOWN] * 2
+    assert replay_packets(cluster, [first, middle, overlap, last]) == [INVALID] * 3 + [UNKNOWN]
+    assert cluster.run("conntrack", "-C").stdout.split() == ["0"]
 
 
-@mark_known_issue("orphans fill the replay's window until the earlier fragment has timed out")
+def test_tcp_header_can_be_split_over_fragments(cluster):
+    for flow, verdict in [(CLIENT, NEW), (CLIENT._replace(destination_port=23), DENIED)]:
+        fragments = flow.build_fragments(TCP, flow.pack_tcp(SYN), identifier=1, size=8)
+        assert replay_packets(cluster, fragments) == [verdict] * 3
+
+
 def test_orphans_between_the_fragments_of_a_datagram_change_no_verdict(cluster):
     first, middle, last = CLIENT.build_fragments(UDP, CLIENT.pack_udp(150), identifier=0)
     orphans = [CLIENT.build_fragments(UDP, CLIENT.pack_udp(150), identifier)[-1]
                for identifier in range(1, 9000)]
     verdicts = replay_packets(cluster, [last, *orphans, first, middle])
-    assert verdicts[-2:] == [NEW, NEW]
-    check_promise(verdicts[0] == NEW, f"the reordered fragment got {verdicts[0]}")
+    assert verdicts == [NEW] + [UNKNOWN] * len(orphans) + [NEW, NEW]
 
 
 def test_fragments_at_two_clients_keep_their_verdicts_while_cards_fail(start_cluster):
     cluster = start_cluster("--interface-cards", 6)
-    cluster.run("settings", "set", "fragment_timeout_ms=2000", "max_hold_ms=2500",
-                "fragment_record_timeout_ms=600000")
+    cluster.run("settings", "set", "fragment_timeout_ms=2000", "max_hold_ms=2500")
     status, random = cluster.get_status(), Random(1)
     # Every round reuses the identifiers of the previous one.
     victims = dict(zip(range(10, 30, 3),
@@ -90,7 +105,7 @@ def test_fragments_at_two_clients_keep_their_verdicts_while_cards_fail(start_clu
             client.stdin.flush()
         for client in clients:
             lines = [client.stdout.readline()]
-            if round_index in victims:  # The first result shows that records are being written.
+            if round_index in victims:  # The first result shows that datagrams are being decided.
                 os.kill(victims.pop(round_index)["pid"], signal.SIGKILL)
             lines += [client.stdout.readline() for _ in range(2 * len(verdicts) - 1)]
             results = [" ".join(line.split()[1:3]) for line in lines]

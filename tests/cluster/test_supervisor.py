@@ -11,7 +11,7 @@ import pytest
 from cluster import EXECUTABLE, finish_traffic, is_process_running, wait_until
 
 # A failover then waits for a new controller even on a loaded machine.
-LONG_HOLD = ("--set", "max_hold_ms=9000", "fragment_record_timeout_ms=18000")
+LONG_HOLD = ("--set", "max_hold_ms=9000")
 
 
 @pytest.fixture

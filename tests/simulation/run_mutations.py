@@ -131,8 +131,9 @@ MUTATIONS = {
     "idle_timer_restart": Edit(
         "service/partition/partition.h", "promoted_at_ = now;", "(void)now;"),
     "expiry_before_exact_age": Edit(
-        "service/replication/replicator.h", "slot.value.state == RecordState::kFragment ||",
-        "slot.value.is_live() ||"),
+        "service/replication/replicator.h",
+        "slot.value.has_exact_age() && is_acknowledged(partition, slot);",
+        "slot.value.is_live() || is_acknowledged(partition, slot);"),
     "packet_expiry_before_exact_age": Edit(
         "service/datapath/request_executor.cpp", "decision.has_expired &&", "false &&"),
     "unacknowledged_ages": Edit(
@@ -269,6 +270,18 @@ MUTATIONS = {
         "controller/admin/policy_rollout.cpp", "if (is_swept && builder", "if (builder"),
     "policy_sweep_in_repair": Edit(
         "service/policy/policy_sweeper.cpp", "(partition->is_repairing() &&", "(false &&"),
+    "fragment_results": Edit(
+        "service/datapath/request_executor_fragments.cpp", "if (request.is_resent()) {",
+        "if (false) {"),
+    "fragment_output_commit": Edit(
+        "service/datapath/request_executor_fragments.cpp", "if (!output_commit_.defer_verdict(",
+        "if (true || !output_commit_.defer_verdict("),
+    "fragment_second_attempt": Edit(
+        "service/datapath/fragment_table.cpp", "may_be_known = is_resent ||", "may_be_known ="),
+    "fragment_redirect": Edit(
+        "service/service_card.cpp", "executor_.redirect_fragments(change.partitions);", ""),
+    "fragment_withdrawal": Edit(
+        "service/datapath/fragment_table.cpp", "withdraw_part(key, request.part_id, now);", ""),
 }
 
 

@@ -10,9 +10,9 @@ struct Expectations {
   /// Promise 4: false if at most one card is down at a time.
   bool allows_unavailability = true;
   bool allows_full_table = false;
-  /// Promise 3. A later fragment may also wait for its first one.
+  /// Promise 3.
   Duration max_delay = Duration::max();
-  /// Later fragments only read, and may always be sent again.
+  /// Fragment requests have no effect of their own, and may always be sent again.
   bool allows_resends = true;
 };
 

@@ -66,7 +66,7 @@ class MapTracker {
             0);
       }
     }
-    if (decision.change != RecordChange::kNone && decision.change != RecordChange::kAwaitFragment) {
+    if (decision.change != RecordChange::kNone) {
       FLOWRING_CHECK((decision.change == RecordChange::kCreate) == (existing == nullptr));
       replicated_change_count += decision.change == RecordChange::kLocal ? 0 : 1;
       records[key_bytes] = decision.value;

@@ -145,10 +145,8 @@ SettingValues choose_timeouts(const Machine& machine, std::uint32_t cards_per_co
           {"heartbeat_interval_ms", std::to_string(hold_ms / 10)},
           {"heartbeat_timeout_ms",
            std::to_string(std::max(hold_ms, kCardStartTimeMs * cards_per_core))},
-          // The preceding fragment may be waiting for a failover at another client.
-          {"fragment_timeout_ms", std::to_string(std::max(default_fragment_ms, 3 * suspicion_ms))},
-          {"fragment_record_timeout_ms",
-           std::to_string(std::max(Timeouts{}.fragment_record_ms, 2 * hold_ms))}};
+          // Another fragment may be waiting for a failover at another client.
+          {"fragment_timeout_ms", std::to_string(std::max(default_fragment_ms, 3 * suspicion_ms))}};
 }
 
 SettingValues add_election_allowance(SettingValues timeouts) {
@@ -157,7 +155,6 @@ SettingValues add_election_allowance(SettingValues timeouts) {
   timeouts["fragment_timeout_ms"] = std::to_string(
       (settings.fragment_timeout + kElectionAllowance) / std::chrono::milliseconds(1));
   timeouts["max_hold_ms"] = std::to_string(hold_ms);
-  timeouts["fragment_record_timeout_ms"] = std::to_string(2 * hold_ms);
   return timeouts;
 }
 

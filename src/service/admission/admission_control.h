@@ -25,8 +25,6 @@ struct Occupancy {
   /// The creations that the connection's replica, if it is answering, has yet to acknowledge.
   std::uint32_t replica_backlog = 0;
   std::int64_t owned_record_count = 0;
-  /// Of `owned_record_count`.
-  std::int64_t fragment_record_count = 0;
 };
 
 /// Decides which new connections an owner refuses when it is short of room or time: first those
@@ -84,43 +82,6 @@ class AdmissionControl {
       sketch_.add_count(request.key, request.is_reversed(), weight, has_ample_room_);
     }
     return check_network_share(request);
-  }
-
-  /// Returns why `request` must not create the fragment record `value`. Those of established
-  /// connections are limited only in a nearly full table, for each source. A flood can create the
-  /// others, so they get only a part of the room. The fragments of a dropped datagram are dropped
-  /// without a record too.
-  template <typename Address>
-  std::optional<Reason> admit_fragment(const Request<Address>& request, const RecordValue& value,
-                                       const Occupancy& occupancy, TimePoint now) {
-    update_quota_if_due(occupancy, now);
-    if (request.is_resent()) {
-      return std::nullopt;
-    }
-    const auto verdict = static_cast<Verdict>(value.shared_flags);
-    const SketchKey source = make_sketch_key(request.key, request.is_reversed(), true);
-    bool is_admitted = false;
-    if (get_action(verdict) != Action::kAccept) {
-      is_admitted = count_dropped_fragment_record(occupancy, now);
-    } else if (get_reason(verdict) == Reason::kEstablished) {
-      is_admitted = !is_nearly_full(occupancy) || count_fragment_record(source, occupancy, now);
-    } else {
-      const SketchKey destination = make_sketch_key(request.key, request.is_reversed(), false);
-      is_admitted = !is_source_over_limit(request, occupancy, now) &&
-                    count_new_fragment_record(source, destination, occupancy, now);
-    }
-    return is_admitted ? std::nullopt : std::optional(Reason::kTableFull);
-  }
-
-  /// Call it when `request` stores `value` in an existing fragment record, which then lives as long
-  /// as a new one. That is never refused, since the record would keep another datagram's verdict.
-  template <typename Address>
-  void record_fragment_rewrite(const Request<Address>& request, const RecordValue& value,
-                               const Occupancy& occupancy, TimePoint now) {
-    count_fragment_rewrite(static_cast<Verdict>(value.shared_flags),
-                           make_sketch_key(request.key, request.is_reversed(), true),
-                           make_sketch_key(request.key, request.is_reversed(), false), occupancy,
-                           now);
   }
 
   /// Returns true if a connection needs no admit_connection(), because an earlier one of this duty
@@ -200,9 +161,8 @@ class AdmissionControl {
   }
   /// A re-sent packet cannot be refused, only timed out (rule 14), so it is admitted if it fits.
   template <typename Address>
-  bool is_source_over_limit(const Request<Address>& request, Occupancy occupancy, TimePoint now) {
-    // Fragment records have their own limits, and their sources are not in the sample.
-    occupancy.owned_record_count -= occupancy.fragment_record_count;
+  bool is_source_over_limit(const Request<Address>& request, const Occupancy& occupancy,
+                            TimePoint now) {
     return is_nearly_full(occupancy) && !request.is_resent() &&
            check_held_records(make_sketch_key(request.key, request.is_reversed(), true), occupancy,
                               now);
@@ -223,20 +183,6 @@ class AdmissionControl {
   }
   /// Returns true if `source` holds too many records for the remaining room.
   bool check_held_records(const SketchKey& source, const Occupancy& occupancy, TimePoint now);
-  /// Returns false, and counts nothing, if `source` has created too many for the remaining room.
-  bool count_fragment_record(const SketchKey& source, const Occupancy& occupancy, TimePoint now);
-  /// The same for the records of all dropped datagrams, and the room until the table is nearly
-  /// full.
-  bool count_dropped_fragment_record(const Occupancy& occupancy, TimePoint now);
-  /// The same for the accepted datagrams that are not established, by both addresses and in total.
-  bool count_new_fragment_record(const SketchKey& source, const SketchKey& destination,
-                                 const Occupancy& occupancy, TimePoint now);
-  std::int64_t get_new_fragment_room(const Occupancy& occupancy) const;
-  std::int32_t& get_new_fragment_count(const SketchKey& address);
-  void count_fragment_rewrite(Verdict verdict, const SketchKey& source,
-                              const SketchKey& destination, const Occupancy& occupancy,
-                              TimePoint now);
-  void decay_fragment_counts(TimePoint now);
   /// A flood is admitted as fast as its counts decay, so they decay slowly while time is short.
   void decay_counts(TimePoint now) {
     sketch_.decay_counts(has_ample_room_ && now < full_check_end_time_, now);
@@ -335,14 +281,6 @@ class AdmissionControl {
   AddressSketch sketch_;
   HeavyAddressCache heavy_addresses_;
   SourceSample source_sample_;
-  /// The fragment records that each source has created in a nearly full table, halved after each
-  /// period of one record timeout. They expire too soon for `source_sample_`.
-  boost::unordered_flat_map<SketchKey, std::int64_t> fragment_record_counts_;
-  /// These three are halved likewise. The last is indexed by a keyed hash of an address.
-  std::int64_t dropped_fragment_record_count_ = 0;
-  std::int64_t new_fragment_record_count_ = 0;
-  std::array<std::int32_t, 4096> new_fragment_address_counts_{};
-  TimePoint fragment_period_end_time_ = TimePoint::min();
 };
 
 }  // namespace flowring

@@ -1,77 +1,73 @@
-// The part of RequestExecutor that holds fragments.
+// The part of RequestExecutor that connects the FragmentTable to the result log and the replies.
 
-#include "packet/fragment_change.h"
+#include "packet/packet_parser.h"
 #include "service/datapath/request_executor.h"
 
 namespace flowring {
-namespace {
 
-constexpr std::size_t kMaxHeldFragmentCount = 16384;
-
-}  // namespace
-
-template <typename Address>
-[[gnu::noinline]] bool RequestExecutor::has_expired(const StagedRequest<Address>& staged,
-                                                    TimePoint now) const {
-  const RecordValue& value = staged.slot->value;
-  return value.is_live() &&
-         is_expired(staged.request.key, value, *policy_.get_rules().timeouts, to_tick_ms(now));
+[[gnu::noinline]] Verdict RequestExecutor::execute_fragment_request(
+    const StagedRequest<Ipv6Address>& staged, TimePoint now) {
+  const Ipv6Request& request = staged.request;
+  const RequestOrigin& origin = staged.origin;
+  const std::optional<FragmentRequest> fragment_request = decode_fragment_request(request);
+  if (!fragment_request) {
+    return kMalformedVerdict;
+  }
+  Partition& partition = *staged.partition;
+  if (request.is_resent()) {
+    if (const std::optional<Verdict> verdict =
+            find_attempts(partition, request.id, origin, now).verdict) {
+      send_logged_result(partition, origin, *verdict);
+      return kDeferredReply;
+    }
+  }
+  fragments_.add_request({partition.get_id(), request.id}, *fragment_request, origin,
+                         request.is_resent(), now);
+  return kDeferredReply;
 }
 
-/// Holds a later fragment and returns its reply, or else changes its decision to that of an orphan.
-template <typename Address>
-[[gnu::noinline]] std::optional<Verdict> RequestExecutor::await_fragment(
-    StagedRequest<Address>& staged, TimePoint now) {
-  if (now - staged.origin.arrival_time >= state_.get_settings().fragment_timeout) {
-    // An expired record is deleted, or it would return when a repair restarts its idle timer.
-    ++orphan_fragment_count_;
-    staged.decision = {{},
-                       kNoRule,
-                       kOrphanFragmentVerdict,
-                       has_expired(staged, now) ? RecordChange::kDelete : RecordChange::kNone};
-    return std::nullopt;
-  }
-  constexpr Verdict kRefusal = make_verdict(Action::kRefused, Reason::kOverload);
-  const FlowHash hash = staged.request.id.get_hash();
-  const std::uint32_t sequence = staged.request.sequence;
-  const bool is_blocking = sequence != kNonBlockingFragmentRead && sequence != kCancelFragmentReads;
-  std::vector<HeldRequest> refused_requests;
-  if (sequence == kCancelFragmentReads) {
-    fragments_.extract_group(hash, refused_requests);
-  } else if (is_blocking) {
-    // Orphans wait longest, so they cannot keep out a fragment whose record is on its way.
-    fragment_order_.make_room(fragments_, kMaxHeldFragmentCount, refused_requests);
-    fragment_order_.add_request(fragments_, hash, {staged.origin, staged.request});
-  }
-  for (const HeldRequest& held : refused_requests) {
-    replies_.add_deferred_reply(held.origin.target, kRefusal);
-  }
-  return is_blocking ? kDeferredReply : kRefusal;
-}
-
-[[gnu::noinline]] void RequestExecutor::schedule_fragments(FlowHash hash) {
-  if (fragments_.has_group(hash)) {
-    written_fragment_hashes_.push_back(hash);
+void RequestExecutor::send_logged_result(const Partition& partition, const RequestOrigin& origin,
+                                         Verdict verdict) {
+  if (!output_commit_.defer_verdict(partition, origin.target, origin.ring_version,
+                                    partition.get_last_write_number(), verdict)) {
+    replies_.add_deferred_reply(origin.target, verdict);
   }
 }
 
-void RequestExecutor::retry_fragments(TimePoint now) {
-  const Duration timeout = state_.get_settings().fragment_timeout;
-  const auto can_progress = [&](FlowHash hash, const RequestOrigin& oldest) {
-    return now - oldest.arrival_time >= timeout ||
-           oldest.ring_version < state_.get_assignment(store_.to_partition(hash)).term;
-  };
-  std::vector<HeldRequest> requests =
-      fragments_.extract_ready_groups(timeout / 32, now, can_progress);
-  for (const FlowHash hash : std::exchange(written_fragment_hashes_, {})) {
-    fragments_.extract_group(hash, requests);
+// A result travels with a write, here that of a tombstone. It is in the IPv4 table, whose entries
+// need no KeyRemainder. No verdict leaves before the last result is replicated, because the other
+// fragments of the datagram are not sent again.
+void RequestExecutor::commit_fragment_results(const FragmentTable::Key& key,
+                                              std::span<const FragmentTable::Reply> replies,
+                                              TimePoint now) {
+  const FlowId& id = key.id;
+  Partition& partition = store_.get_live_partition(key.partition);
+  for (const auto& [origin, verdict] : replies) {
+    const WriteResult result{origin.packet_number, verdict};
+    if (partition.get_remote_copies().empty()) {
+      store_.get_result_log().add_result(
+          partition.get_results(), {get_flow_tag(id), to_tick_ms(now), result}, to_tick_ms(now));
+    } else {
+      replicator_.write_entry(partition, false, store_.find_slot(id, false), id, nullptr,
+                              PartitionStore::make_tombstone(), 0, now, &result, false);
+    }
   }
-  execute_held_requests(requests, now);
+  for (const auto& [origin, verdict] : replies) {
+    send_logged_result(partition, origin, verdict);
+  }
 }
 
-template std::optional<Verdict> RequestExecutor::await_fragment(StagedRequest<Ipv4Address>&,
-                                                                TimePoint);
-template std::optional<Verdict> RequestExecutor::await_fragment(StagedRequest<Ipv6Address>&,
-                                                                TimePoint);
+bool RequestExecutor::distinguishes_paths(bool is_ipv6, DevicePathId left,
+                                          DevicePathId right) const {
+  const TrackerRules& rules = policy_.get_rules();
+  return left != right && rules.policy->distinguishes_paths(is_ipv6, rules.get_device_path(left),
+                                                            rules.get_device_path(right));
+}
+
+void RequestExecutor::redirect_fragments(std::span<const PartitionRange> ranges) {
+  for (const PartitionRange& range : ranges) {
+    fragments_.redirect_datagrams(range, state_);
+  }
+}
 
 }  // namespace flowring

@@ -79,9 +79,6 @@ TimePoint RequestExecutor::retry_held_requests(TimePoint now) {
   if (held_.get_request_count() != 0) {
     retry_partitions(now);
   }
-  if (fragments_.get_request_count() != 0) {
-    retry_fragments(now);
-  }
   if (unkeyed_.get_request_count() != 0) {
     redirect_late_unkeyed_requests(now);
   }
@@ -90,7 +87,7 @@ TimePoint RequestExecutor::retry_held_requests(TimePoint now) {
   }
   result_index_.discard_old_indexes(to_tick_ms(now));
   return std::min({held_.get_next_step_time(now), ambiguous_.get_next_step_time(now),
-                   fragments_.get_next_step_time(now), unkeyed_.get_next_step_time(now)});
+                   fragments_.process_timeouts(now), unkeyed_.get_next_step_time(now)});
 }
 
 void RequestExecutor::redirect_late_unkeyed_requests(TimePoint now) {

@@ -293,8 +293,7 @@ std::optional<RecordValue> ExpirySweeper::examine_slot(Partition& partition,
   RecordValue value = partition.get_current_value(slot.value, now);
   const std::uint32_t idle_ms = to_tick_ms(now) - value.last_seen_ms;
   // A packet that was submitted before the expiry may wait for up to `max_hold`.
-  const std::uint32_t time_ms = to_tick_ms(
-      value.state == RecordState::kFragment ? now : now - state_.get_settings().max_hold);
+  const std::uint32_t time_ms = to_tick_ms(now - state_.get_settings().max_hold);
   const auto [timeout_ms,
               has_expired] = visit_timeout_key(table, slot, rules_, [&](const auto& key) {
     return std::pair(get_state_timeout_ms(key, value, *rules_.timeouts),

@@ -19,12 +19,10 @@ namespace flowring {
 struct RecordCounts {
   std::int64_t live_count = 0;
   std::int64_t unconfirmed_count = 0;
-  std::int64_t fragment_count = 0;
 
   void add_counts(const RecordCounts& other, std::int64_t factor = 1) {
     live_count += factor * other.live_count;
     unconfirmed_count += factor * other.unconfirmed_count;
-    fragment_count += factor * other.fragment_count;
   }
 };
 

@@ -200,8 +200,7 @@ class PartitionStore {
       for (std::size_t index = 0; index < counts.size(); ++index) {
         const auto counted_state = static_cast<RecordState>(index);
         counts[index] = {is_live_state(counted_state) ? 1 : 0,
-                         is_unconfirmed(counted_state) ? 1 : 0,
-                         counted_state == RecordState::kFragment ? 1 : 0};
+                         is_unconfirmed(counted_state) ? 1 : 0};
       }
       return counts;
     }();

@@ -30,8 +30,7 @@ void Replicator::revoke_unacknowledged_ages(Partition& partition, TimePoint now)
   const bool are_saved_acks_acknowledged =
       find_lagging_peer(partition, partition.get_saved_acks_write_number()) == kNoPeer;
   partition.get_copy().visit_entries([&](const RecordTable&, Slot& slot) {
-    if (!slot.value.is_live() || slot.value.state == RecordState::kFragment ||
-        is_acknowledged(partition, slot)) {
+    if (!slot.value.is_live() || is_acknowledged(partition, slot)) {
       return;
     }
     // A successor that lacks only the exact age writes the first advance of a saved number.

@@ -178,17 +178,28 @@ void Forwarder::submit_batch(DescriptorBatch<Address>& batch) {
       ipv4_steps != nullptr
           ? hasher_.compute_hash(ipv4_steps->get_descriptor())
           : hasher_.compute_hash(std::get<Ipv6PacketSteps>(packet).get_descriptor());
-  const auto id = add_pending_frame(pending_frame, hash);
+  const auto id =
+      add_pending_frame(pending_frame, packet.is_fragment() ? PendingFrames::kNoFlow : hash);
   if (id == PendingFrames::kNoFrame) {
     return;
   }
   Client& client = connection_.get_client();
   const bool is_submitted = client.submit(ingress_index_, packet, packet_ids_.get_next_packet_id());
   record_submission({&id, 1}, is_submitted ? 1 : 0);
-  // A later fragment would otherwise overtake a first fragment that waits for its flow.
-  if (const std::optional<std::uint64_t> packet_id = client.get_preceding_fragment_id();
-      is_submitted && hash == PendingFrames::kNoFlow && packet_id) {
-    pending_frames_.join_flow(id, packet_ids_.get_frame_id(*packet_id));
+  if (is_submitted && packet.is_fragment()) {
+    order_fragments(id, hash);
+  }
+}
+
+void Forwarder::order_fragments(PendingFrames::FrameId id, PendingFrames::DirectionHash hash) {
+  fragment_hashes_.resize(std::max<std::size_t>(fragment_hashes_.size(), id + 1));
+  fragment_hashes_[id] = hash;
+  const std::span packet_ids = connection_.get_client().get_completed_fragment_ids();
+  for (const std::uint64_t packet_id : packet_ids) {
+    hash = std::max(hash, fragment_hashes_[packet_ids_.get_frame_id(packet_id)]);
+  }
+  for (const std::uint64_t packet_id : packet_ids) {
+    pending_frames_.join_flow(packet_ids_.get_frame_id(packet_id), hash);
   }
 }
 

@@ -58,6 +58,8 @@ class alignas(64) Forwarder {
   /// Returns kNoFrame, and discards the frame, if the buffer is full.
   PendingFrames::FrameId add_pending_frame(const PendingFrame& frame,
                                            PendingFrames::DirectionHash hash);
+  /// Call after submitting the fragment `id`. If it completes its datagram, moves that to its flow.
+  void order_fragments(PendingFrames::FrameId id, PendingFrames::DirectionHash hash);
   /// Discards the frames beyond the `submitted_count` that the client has taken.
   void record_submission(std::span<const PendingFrames::FrameId> frame_ids,
                          std::size_t submitted_count);
@@ -84,6 +86,8 @@ class alignas(64) Forwarder {
   PendingFrames pending_frames_;
   PacketIdTable packet_ids_;
   DirectionHasher hasher_;
+  /// By the FrameId of a fragment: the flow of a first one, and otherwise kNoFlow, which is 0.
+  std::vector<PendingFrames::DirectionHash> fragment_hashes_;
   SegmentEndCache segment_ends_;
   std::vector<ResultGroup> results_;
   std::atomic<Duration> busy_time_{};

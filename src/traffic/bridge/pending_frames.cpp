@@ -10,8 +10,8 @@ PendingFrames::PendingFrames(std::size_t buffer_bytes)
   rebuild_index();
 }
 
-void PendingFrames::join_flow(FrameId id, FrameId preceding_id) {
-  if (const DirectionHash hash = nodes_[preceding_id].hash; hash != kNoFlow) {
+void PendingFrames::join_flow(FrameId id, DirectionHash hash) {
+  if (!nodes_[id].is_discarded) {
     unlink_fragment(nodes_[id]);
     nodes_[id].hash = hash;
     append_to_flow(id);

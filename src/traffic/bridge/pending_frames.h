@@ -25,7 +25,7 @@ class PendingFrames {
   using DirectionHash = std::uint64_t;
 
   static constexpr FrameId kNoFrame = UINT32_MAX;
-  /// For a later fragment of an unknown flow. It can wait long for its first fragment, so it is not
+  /// For a fragment of an incomplete datagram. It can wait long for the others, so it is not
   /// ordered, and such frames may use only a quarter of the buffer.
   static constexpr DirectionHash kNoFlow = 0;
 
@@ -65,9 +65,8 @@ class PendingFrames {
     return id;
   }
 
-  /// Moves the frame `id`, which was just added with kNoFlow, to the flow of `preceding_id`, if
-  /// any.
-  void join_flow(FrameId id, FrameId preceding_id);
+  /// Moves the frame `id`, which was added with kNoFlow and has no outcome, to the end of a flow.
+  void join_flow(FrameId id, DirectionHash hash);
 
   /// Call once for each frame, also for an evicted one. Calls `release_frame` with each
   /// PendingFrame that may now leave, and its outcome.

@@ -44,28 +44,19 @@ class OverloadThrottle {
 
   /// Returns true if `verdict` is a refusal that a later attempt may avoid.
   bool record_verdict(Verdict verdict) {
-    // A slow card is idle only after its last verdict. An orphan fragment waits in no queue.
-    if (is_paused_ && get_reason(verdict) != Reason::kUnknown) {
+    // A slow card is idle only after its last verdict.
+    if (is_paused_) {
       end_time_ = now_ + kPause;
     }
     ++verdict_count_;
     new_count_ += verdict == make_verdict(Action::kAccept, Reason::kNew) ? 1 : 0;
-    // An accepted fragment gets `timeout` if the record for the next one is refused.
     const bool is_refused = get_reason(verdict) == Reason::kOverload;
     has_refusal_ |= is_refused;
-    refusal_time_ = is_refused ? now_ : refusal_time_;
     return is_refused && retries_packets_;
-  }
-
-  /// Returns true if an orphan fragment of `submit_time` may have waited for a refused one, which a
-  /// later attempt may avoid.
-  bool can_retry_orphan(TimePoint submit_time) const {
-    return retries_packets_ && refusal_time_ >= submit_time;
   }
 
  private:
   TimePoint now_;
-  TimePoint refusal_time_ = TimePoint::min();
   /// Of the current interval or pause, as are the next three.
   TimePoint end_time_ = TimePoint::min();
   std::uint64_t verdict_count_ = 0;

@@ -4,6 +4,9 @@
 #include <exception>
 #include <utility>
 
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "traffic/replay/datagram_collector.h"
 #include "traffic/replay/device_selector.h"
 #include "traffic/replay/overload_throttle.h"
 #include "traffic/replay/packet_scheduler.h"
@@ -22,7 +25,10 @@ constexpr std::size_t kMaxActiveCount = 4096;
 constexpr std::size_t kMaxAllocatedCount = std::size_t{1} << 18U;
 constexpr Duration kProgressInterval = 2s;
 constexpr Duration kMaxWait = 1ms;
-constexpr Verdict kOverloadVerdict = make_verdict(Action::kRefused, Reason::kOverload);
+/// Orphan fragments wait long, so they have a window of their own, in which no card evicts one.
+constexpr std::size_t kMaxOrphanCount = 8192;
+/// The packet id of an orphan is its packet index with this bit. Any other is a slot index.
+constexpr std::uint64_t kOrphanBit = std::uint64_t{1} << 63U;
 
 class Replay {
  public:
@@ -30,10 +36,15 @@ class Replay {
       : reader_(reader), client_(client), options_(options), writer_(output) {}
 
   ReplaySummary run_to_completion() {
-    while (!reader_.is_at_end() || scheduler_.get_allocated_count() > 0) {
+    while (!reader_.is_at_end() || scheduler_.get_allocated_count() > 0 || !collector_.is_empty() ||
+           !orphan_submit_times_.empty()) {
+      const TimePoint cycle_start_time = now_;
       const Duration timeout = read_packets();
+      const bool is_idle = timeout > Duration::zero() && can_add_packet();
       submit_packets();
+      submit_orphans();
       receive_results(timeout);
+      position_.idle_time += is_idle ? now_ - cycle_start_time : Duration::zero();
       writer_.write_lines(now_);
       report_progress();
     }
@@ -46,9 +57,10 @@ class Replay {
   }
 
  private:
-  bool can_add_packet() const {
+  bool can_add_packet() {
     return scheduler_.get_active_count() < kMaxActiveCount &&
-           scheduler_.get_allocated_count() < kMaxAllocatedCount && writer_.can_add_packet();
+           scheduler_.get_allocated_count() < kMaxAllocatedCount && writer_.can_add_packet() &&
+           collector_.get_orphans().size() < kMaxOrphanCount;
   }
 
   /// Reads one batch. Returns how long the duty cycle may then wait for results.
@@ -64,7 +76,7 @@ class Replay {
       if (delay > Duration::zero()) {
         return delay;
       }
-      add_packet(next_record_->frame);
+      add_packet(*next_record_);
       next_record_ = nullptr;
     }
     return Duration::zero();
@@ -93,13 +105,51 @@ class Replay {
         std::chrono::duration<double>(std::clamp(delay_s, 0.0, to_seconds(kMaxWait))));
   }
 
-  void add_packet(const CapturedFrame& frame) {
+  void add_packet(const CaptureRecord& record) {
+    const CapturedFrame& frame = record.frame;
     const std::uint64_t packet_index = writer_.add_packet();
-    if (const Verdict* verdict = scheduler_.stage_packet(
-            {frame.link_type, frame.bytes, frame.original_length, options_.zone, options_.is_routed,
-             options_.checksum_mode, &segment_ends_},
-            packet_index)) {
+    position_.packet_index = packet_index;
+    position_.timestamp_s = record.timestamp_s;
+    const ParsedPacket* packet =
+        scheduler_.stage_packet({frame.link_type, frame.bytes, frame.original_length, options_.zone,
+                                 options_.is_routed, options_.checksum_mode, &segment_ends_},
+                                packet_index);
+    if (packet == nullptr) [[likely]] {
+      return;
+    }
+    if (const auto* verdict = std::get_if<Verdict>(packet)) {
       record_result(packet_index, *verdict, Duration::zero());
+    } else {
+      add_fragment(packet->get_steps());
+    }
+  }
+
+  void add_fragment(const AnyPacketSteps& fragment) {
+    DatagramCollector::Result result = collector_.add_fragment(fragment, position_);
+    if (result.steps) {
+      scheduler_.stage_datagram(*result.steps, position_.packet_index);
+      fragment_indexes_.emplace(position_.packet_index, std::move(result.packet_indexes));
+      return;
+    }
+    for (const std::uint64_t packet_index : result.packet_indexes) {
+      record_result(packet_index, kMalformedVerdict, Duration::zero());
+    }
+  }
+
+  void submit_orphans() {
+    if (reader_.is_at_end()) {
+      collector_.expire_all_datagrams();
+    }
+    collector_.expire_datagrams(position_);
+    for (auto& orphans = collector_.get_orphans();
+         !orphans.empty() && orphan_submit_times_.size() < kMaxOrphanCount; orphans.pop_front()) {
+      const ParsedPacket packet = make_parsed_packet(orphans.front().steps);
+      const std::uint64_t packet_id = kOrphanBit | orphans.front().packet_index;
+      device_selector_.select_path(packet);
+      if (!client_.submit(0, packet, packet_id)) {
+        return;
+      }
+      orphan_submit_times_.emplace(packet_id, now_);
     }
   }
 
@@ -108,18 +158,27 @@ class Replay {
       return scheduler_.get_slot(slot_index).packet_index;
     });
     for (const PacketScheduler::SlotIndex slot_index : std::exchange(refused_slots_, {})) {
-      if (scheduler_.can_retry_packet(slot_index)) {
-        scheduler_.retry_packet(slot_index);
-      } else {
-        finish_packet(slot_index, kOverloadVerdict);
-      }
+      scheduler_.retry_packet(slot_index);
     }
   }
 
   void finish_packet(PacketScheduler::SlotIndex slot_index, Verdict verdict) {
     const PacketScheduler::Slot& slot = scheduler_.get_slot(slot_index);
-    record_result(slot.packet_index, verdict, now_ - slot.submit_time);
-    scheduler_.complete_packet(slot_index, verdict);
+    if (slot.is_reassembled) [[unlikely]] {
+      for (const std::uint64_t packet_index : fragment_indexes_.at(slot.packet_index)) {
+        record_result(packet_index, verdict, now_ - slot.submit_time);
+      }
+      fragment_indexes_.erase(slot.packet_index);
+    } else {
+      record_result(slot.packet_index, verdict, now_ - slot.submit_time);
+    }
+    scheduler_.complete_packet(slot_index);
+  }
+
+  void finish_orphan(const PacketResult& result) {
+    record_result(result.packet_id ^ kOrphanBit, result.verdict,
+                  now_ - orphan_submit_times_.at(result.packet_id));
+    orphan_submit_times_.erase(result.packet_id);
   }
 
   void submit_packets() {
@@ -146,24 +205,25 @@ class Replay {
     const std::size_t result_count =
         timeout > Duration::zero() ? client_.wait(results_, timeout) : client_.poll(results_);
     now_ = Clock::now();
-    submitted_count_ -= result_count;
-    for (const PacketResult& result : std::span(results_).first(result_count)) {
-      scheduler_.prefetch_queue(static_cast<PacketScheduler::SlotIndex>(result.packet_id));
+    const std::span results = std::span(results_).first(result_count);
+    for (const PacketResult& result : results) {
+      if (result.packet_id < kOrphanBit) [[likely]] {
+        scheduler_.prefetch_queue(static_cast<PacketScheduler::SlotIndex>(result.packet_id));
+      }
     }
-    for (const PacketResult& result : std::span(results_).first(result_count)) {
-      const auto slot_index = static_cast<PacketScheduler::SlotIndex>(result.packet_id);
-      PacketScheduler::Slot& slot = scheduler_.get_slot(slot_index);
-      const bool is_refused = throttle_.record_verdict(result.verdict);
-      const bool is_orphan = slot.is_later_fragment() &&
-                             result.verdict == make_verdict(Action::kDrop, Reason::kUnknown);
-      if ((is_refused || (is_orphan && throttle_.can_retry_orphan(slot.submit_time))) &&
-          scheduler_.can_retry_packet(slot_index) && !options_.speed) {
-        slot.was_refused |= is_refused;
-        refused_slots_.push_back(slot_index);
+    for (const PacketResult& result : results) {
+      if (result.packet_id >= kOrphanBit) [[unlikely]] {
+        finish_orphan(result);
         continue;
       }
-      // An earlier attempt of a fragment may have taken its datagram's verdict.
-      finish_packet(slot_index, is_orphan && slot.was_refused ? kOverloadVerdict : result.verdict);
+      --submitted_count_;
+      const auto slot_index = static_cast<PacketScheduler::SlotIndex>(result.packet_id);
+      if (throttle_.record_verdict(result.verdict) && scheduler_.get_slot(slot_index).can_retry &&
+          !options_.speed) {
+        refused_slots_.push_back(slot_index);
+      } else {
+        finish_packet(slot_index, result.verdict);
+      }
     }
   }
 
@@ -189,6 +249,12 @@ class Replay {
   ResultWriter writer_;
   SegmentEndCache segment_ends_;
   PacketScheduler scheduler_;
+  DatagramCollector collector_;
+  DatagramCollector::Position position_;
+  /// By the packet index of a reassembled slot: those of its fragments.
+  boost::unordered_flat_map<std::uint64_t, std::vector<std::uint64_t>> fragment_indexes_;
+  /// By packet id, of the orphans that await a result.
+  boost::unordered_flat_map<std::uint64_t, TimePoint> orphan_submit_times_;
   OverloadThrottle throttle_;
   std::vector<PacketScheduler::SlotIndex> refused_slots_;
   const CaptureRecord* next_record_ = nullptr;  ///< Read but not yet due.

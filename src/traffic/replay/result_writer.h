@@ -36,7 +36,7 @@ class ResultWriter {
   std::uint64_t get_packet_count() const { return packet_count_; }
 
  private:
-  /// An orphan fragment delays every later line by 500 ms. This is 500 ms at 16 M packets/s.
+  /// An orphan fragment delays every later line. This is twice DatagramCollector::kMaxDistance.
   static constexpr std::size_t kCapacity = std::size_t{1} << 23U;
   /// A result is (latency_us << 8 | verdict).
   static constexpr std::uint32_t kPendingResult = UINT32_MAX;

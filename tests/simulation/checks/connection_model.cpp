@@ -9,7 +9,6 @@ std::uint64_t ConnectionModel::encode_state() const {
   std::uint64_t state = 0;
   for (const unsigned byte :
        {static_cast<unsigned>(phase_), static_cast<unsigned>(reset_certainty_),
-        static_cast<unsigned>(fragment_verdict_),
         unsigned{server_ack_index_} << 4U | client_ack_index_}) {
     state = state << 8U | byte;
   }
@@ -18,9 +17,6 @@ std::uint64_t ConnectionModel::encode_state() const {
         follows_reset_, has_challenge_ack_, is_restarted_, is_server_ack_current_,
         has_initial_acks_, has_fin_before_reset_, has_lost_acks_}) {
     state = state << 1U | static_cast<unsigned>(flag);
-  }
-  for (const unsigned nonce : {write_nonce_, previous_write_nonce_, deletion_nonce_}) {
-    state = state * kNonceCount + nonce;
   }
   return state;
 }
@@ -41,8 +37,7 @@ std::vector<ConnectionModel> ConnectionModel::list_failover_states(bool is_rollb
   return states;
 }
 
-ConnectionModel::Outcome ConnectionModel::apply_packet(FlowType type, const Packet& packet,
-                                                       bool is_resent) {
+ConnectionModel::Outcome ConnectionModel::apply_packet(FlowType type, const Packet& packet) {
   switch (packet.kind) {
     case PacketKind::kRelatedLookup:
       return {has_connection() ? kAcceptEstablished : kDropUnknown};
@@ -51,11 +46,6 @@ ConnectionModel::Outcome ConnectionModel::apply_packet(FlowType type, const Pack
       *this = {};
       return {verdict};
     }
-    case PacketKind::kLaterFragment:
-      return {fragment_verdict_};
-    case PacketKind::kFragmentVerdict:
-    case PacketKind::kDeleteFragmentRecord:
-      return change_fragment_verdict(packet, is_resent);
     default:
       break;
   }
@@ -69,28 +59,6 @@ ConnectionModel::Outcome ConnectionModel::apply_packet(FlowType type, const Pack
     advance_tcp_phase(packet);
   }
   return accept_packet(packet);
-}
-
-ConnectionModel::Outcome ConnectionModel::change_fragment_verdict(const Packet& packet,
-                                                                  bool is_resent) {
-  const auto nonce = static_cast<std::uint8_t>(packet.sequence >> kNonceShift);
-  const bool may_be_applied = is_resent && nonce != 0;
-  if (packet.kind == PacketKind::kFragmentVerdict) {
-    if (may_be_applied && (nonce == write_nonce_ || nonce == previous_write_nonce_)) {
-      return {kAcceptEstablished};
-    }
-    phase_ = Phase::kFragment;
-    fragment_verdict_ = static_cast<Verdict>(packet.sequence & 0xFFU);
-    previous_write_nonce_ = std::exchange(write_nonce_, nonce);
-  } else if (may_be_applied && nonce == deletion_nonce_) {
-    return {kAcceptEstablished};
-  } else if (fragment_verdict_ == kDropUnknown) {
-    return {kDropUnknown};
-  } else {
-    fragment_verdict_ = kDropUnknown;
-    deletion_nonce_ = nonce;
-  }
-  return {kAcceptEstablished, true};
 }
 
 bool ConnectionModel::is_invalid(const Packet& packet) const {
@@ -219,8 +187,6 @@ void ConnectionModel::apply_acknowledgement(const Packet& packet) {
 Duration ConnectionModel::get_idle_timeout(const Timeouts& timeouts) const {
   using std::chrono::milliseconds;
   switch (phase_) {
-    case Phase::kFragment:
-      return milliseconds(timeouts.fragment_record_ms);
     case Phase::kUdp:
       return milliseconds(has_reply_ ? timeouts.udp_replied_ms : timeouts.udp_unreplied_ms);
     case Phase::kSynSent:

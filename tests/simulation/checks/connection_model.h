@@ -15,7 +15,7 @@ class ConnectionModel {
   };
 
   /// Decides `packet` under a policy that permits the flow.
-  Outcome apply_packet(FlowType type, const Packet& packet, bool is_resent);
+  Outcome apply_packet(FlowType type, const Packet& packet);
   /// Returns the states that a failover can leave.
   std::vector<ConnectionModel> list_failover_states(bool is_rollback) const;
   /// Returns the state once every segment from before the last failover has left the network.
@@ -33,7 +33,6 @@ class ConnectionModel {
  private:
   enum class Phase : std::uint8_t {
     kAbsent,
-    kFragment,
     kUdp,
     kSynSent,
     kSynReceived,
@@ -62,7 +61,6 @@ class ConnectionModel {
   void apply_fin(const Packet& packet);
   void apply_data(const Packet& packet);
   void apply_acknowledgement(const Packet& packet);
-  Outcome change_fragment_verdict(const Packet& packet, bool is_resent);
   Outcome open_connection(FlowType type, const Packet& packet);
   Outcome accept_packet(const Packet& packet);
   bool is_reopened_by(const Packet& packet) const;
@@ -70,10 +68,6 @@ class ConnectionModel {
 
   Phase phase_ = Phase::kAbsent;
   Certainty reset_certainty_ = Certainty::kCertain;
-  Verdict fragment_verdict_ = kDropUnknown;
-  std::uint8_t write_nonce_ = 0;
-  std::uint8_t previous_write_nonce_ = 0;
-  std::uint8_t deletion_nonce_ = 0;
   bool is_opened_by_server_ = false;
   bool has_reply_ = false;
   bool has_client_fin_ = false;

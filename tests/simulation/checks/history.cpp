@@ -17,14 +17,11 @@ std::string format_operation(const Flow& flow, const Operation& operation) {
       {PacketKind::kTcpRst, "RST"},
       {PacketKind::kTcpRstAtSegmentEnd, "RST at segment end"},
       {PacketKind::kRelatedLookup, "lookup"},
-      {PacketKind::kDeleteRecord, "delete"},
-      {PacketKind::kDeleteFragmentRecord, "delete"},
-      {PacketKind::kLaterFragment, "later fragment"},
-      {PacketKind::kFragmentVerdict, "fragment verdict"}};
+      {PacketKind::kDeleteRecord, "delete"}};
   return fmt::format(
       "flow {} ({}, partition {}): {} {} from the {} on ingress {} during {:.3f}-{:.3f} ms: {}{}{}",
-      flow.index, std::array{"TCP", "UDP", "fragments"}[static_cast<std::size_t>(flow.type)],
-      flow.partition, kind_names.at(operation.packet.kind), operation.packet.sequence,
+      flow.index, std::array{"TCP", "UDP"}[static_cast<std::size_t>(flow.type)], flow.partition,
+      kind_names.at(operation.packet.kind), operation.packet.sequence,
       operation.packet.is_from_server ? "server" : "client", operation.ingress_id,
       to_milliseconds(operation.start_time), to_milliseconds(operation.end_time),
       operation.verdict ? format_verdict(*operation.verdict) : "no result",

@@ -21,11 +21,7 @@ inline constexpr Verdict kDropPolicy = make_verdict(Action::kDrop, Reason::kPoli
 /// pair to the second, but none between the pairs, which are over 512 MiB apart.
 inline constexpr std::array<std::uint32_t, 4> kAckNumbers = {1000, 3000, 600'001'000, 600'003'000};
 
-/// The `sequence` of a change to a fragment record has a nonce above its verdict.
-inline constexpr unsigned kNonceShift = 11;
-inline constexpr unsigned kNonceCount = 16;
-
-enum class FlowType : std::uint8_t { kTcp, kUdp, kFragment };
+enum class FlowType : std::uint8_t { kTcp, kUdp };
 
 struct Packet {
   PacketKind kind = PacketKind::kData;
@@ -72,10 +68,13 @@ struct Flow {
   std::vector<std::uint32_t> pending_indexes = {};
 
   /// Returns a packet that reads the record without changing it.
-  Packet make_lookup() const {
-    return {type == FlowType::kFragment ? PacketKind::kLaterFragment : PacketKind::kRelatedLookup};
-  }
+  Packet make_lookup() const { return {PacketKind::kRelatedLookup}; }
 };
+
+inline bool is_lack_of_room(Reason reason) {
+  return reason == Reason::kTableFull || reason == Reason::kReplicaFull ||
+         reason == Reason::kUnconfirmedQuota;
+}
 
 std::string format_verdict(Verdict verdict);
 std::string format_operation(const Flow& flow, const Operation& operation);

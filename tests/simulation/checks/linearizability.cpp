@@ -66,10 +66,9 @@ class Checker {
       step.effect_end_time = compute_effect_end(step);
     }
     for (Step& step : steps_) {
-      // Rule 18. Fragment records have their own rules.
+      // Rule 18.
       step.may_act_repeatedly =
-          !step.is_decided() ||
-          (step.is_resent && (flow_.type == FlowType::kFragment || may_have_lost_result(step)));
+          !step.is_decided() || (step.is_resent && may_have_lost_result(step));
     }
     compute_activity_ends();
     insert_candidate(candidates_, {});
@@ -132,8 +131,7 @@ class Checker {
             !context_.partition.rollbacks.has_overlap(activity_end, step.end_time) &&
             !context_.partition.restorations.has_overlap(activity_end, step.end_time);
       }
-      if (step.packet.kind != PacketKind::kRelatedLookup &&
-          step.packet.kind != PacketKind::kLaterFragment) {
+      if (step.packet.kind != PacketKind::kRelatedLookup) {
         activity_end = std::max(activity_end, step.effect_end_time);
       }
     }
@@ -147,8 +145,7 @@ class Checker {
       return false;
     }
     if (partition.rollbacks.has_overlap(idle_start, step.end_time) ||
-        (flow_.type != FlowType::kFragment &&
-         partition.handoffs.has_overlap(idle_start, idle_start + timeout / 8 + kMaxSweepDelay))) {
+        partition.handoffs.has_overlap(idle_start, idle_start + timeout / 8 + kMaxSweepDelay)) {
       idle_start = std::max(idle_start, partition.repairs.find_last_end(step.end_time));
     }
     // The timer of the present owner has run at least since the last handoff.
@@ -278,7 +275,7 @@ class Checker {
         if (is_pending || step->effect_end_time > step->end_time) {
           apply_step(candidate, *step, false);
         }
-      } else if (is_pending && step->packet.kind != PacketKind::kLaterFragment) {
+      } else if (is_pending) {
         blocked_ingress_mask |= ingress_bit;
       }
     }
@@ -304,26 +301,19 @@ class Checker {
       candidate.model = {};
     }
     const TimePoint end_time = std::min(now_, step.effect_end_time);
-    const int attempt_count = step.is_resent && flow_.type == FlowType::kFragment ? 2 : 1;
-    for (int attempt_index = 0; attempt_index < attempt_count &&
-                                context_.policy.denials.has_overlap(step.start_time, end_time);
-         ++attempt_index) {
-      const Verdict verdict =
-          ConnectionModel().apply_packet(flow_.type, step.packet, attempt_index != 0).verdict;
+    if (context_.policy.denials.has_overlap(step.start_time, end_time)) {
+      const Verdict verdict = ConnectionModel().apply_packet(flow_.type, step.packet).verdict;
       const Verdict denial = verdict == kAcceptNew ? kDropPolicy : verdict;
       add_result({{}, candidate.applied_mask, {}}, denial);
     }
     if (!context_.policy.permissions.has_overlap(step.start_time, end_time)) {
       return;
     }
-    for (int attempt_index = 0; attempt_index < attempt_count; ++attempt_index) {
-      Candidate result = candidate;
-      const auto outcome = result.model.apply_packet(flow_.type, step.packet, attempt_index != 0);
-      if (outcome.restarts_idle_timer) {
-        result.activity_time = std::max(result.activity_time, step.start_time);
-      }
-      add_result(result, outcome.verdict);
+    const auto outcome = candidate.model.apply_packet(flow_.type, step.packet);
+    if (outcome.restarts_idle_timer) {
+      candidate.activity_time = std::max(candidate.activity_time, step.start_time);
     }
+    add_result(candidate, outcome.verdict);
   }
 
   void add_candidate(const Candidate& candidate) {

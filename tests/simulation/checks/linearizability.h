@@ -16,7 +16,7 @@ struct FlowContext {
 /// Throws Violation unless one ConnectionModel explains all verdicts of `flow`, with each packet
 /// taking effect between its submission and its result. A refused packet must have no effect.
 /// A packet that timed out may take effect any number of times. A re-sent one takes effect once and
-/// in order, unless it is a fragment or its partition has lost records meanwhile.
+/// in order, unless its partition has lost records meanwhile.
 void check_linearizability(const Flow& flow, const FlowContext& context);
 
 }  // namespace flowring::simulation

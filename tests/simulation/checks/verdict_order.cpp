@@ -8,9 +8,6 @@
 namespace flowring::simulation {
 
 void check_verdict_order(const Flow& flow) {
-  if (flow.type == FlowType::kFragment) {
-    return;
-  }
   std::map<std::uint32_t, TimePoint> end_times_by_ingress;
   for (const Operation& operation : flow.operations) {
     if (operation.is_decided() && std::exchange(end_times_by_ingress[operation.ingress_id],

@@ -1,6 +1,7 @@
 #include "simulation/random/random_run.h"
 
 #include "simulation/random/fault_injector.h"
+#include "simulation/random/fragment_workload.h"
 
 namespace flowring::simulation {
 namespace {
@@ -160,6 +161,7 @@ void run_random_simulation(Environment& environment, bool has_embedded_clients) 
   const TimePoint idle_end_time =
       has_idle_connections ? open_idle_connections(simulation) : TimePoint();
   Workload workload(simulation, profile == Profile::kFailoverRaces);
+  FragmentWorkload fragment_workload(simulation, random.draw_element(std::array{0, 0, 1, 4}));
   FaultInjector faults(simulation, workload);
   if (profile == Profile::kSingleFaults) {
     faults.start_single_faults();
@@ -184,6 +186,7 @@ void run_random_simulation(Environment& environment, bool has_embedded_clients) 
   environment.run_for(2 * Store::kMaxUnknownOutcomeLatency);
   simulation.wait_until_recovered();
   workload.stop_traffic();
+  fragment_workload.stop_traffic();
   environment.run_for(std::max(idle_end_time - environment.get_time(), Duration()));
   simulation.finish_run();
 }

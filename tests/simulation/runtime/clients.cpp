@@ -93,7 +93,7 @@ std::variant<Ipv4Descriptor, Ipv6Descriptor> Clients::make_descriptor(const Flow
 }
 
 Flow& Clients::add_flow(Flow flow) {
-  FLOWRING_CHECK(flows_.size() <= UINT16_MAX);
+  FLOWRING_CHECK(flows_.size() < kUnrecordedZone);
   flow.index = static_cast<std::uint16_t>(flows_.size());
   flow.partition =
       get_partition(visit_request(flow, [](const auto& request) { return request.id.get_hash(); }),
@@ -120,6 +120,17 @@ std::uint32_t Clients::submit_packet(Flow& flow, const Packet& packet, std::uint
   return operation_index;
 }
 
+void Clients::submit_unrecorded_packet(const ParsedPacket& packet, std::uint32_t ingress_id,
+                                       std::function<void(Verdict)> handle_verdict) {
+  const std::uint64_t packet_id = next_unrecorded_id_++;
+  verdict_handlers_.emplace(packet_id, std::move(handle_verdict));
+  ++pending_count_;
+  ClientProcess& client = *processes_[ingress_id / kIngressesPerClient];
+  client.post_action([&client, ingress_id, packet_id, packet](TimePoint now) {
+    FLOWRING_CHECK(client.core.submit(ingress_id % kIngressesPerClient, packet, packet_id, now));
+  });
+}
+
 void Clients::select_device_path(std::size_t client_index, const DevicePath& path) {
   ClientProcess& client = *processes_[client_index];
   client.post_action([&client, path](TimePoint) {
@@ -128,6 +139,15 @@ void Clients::select_device_path(std::size_t client_index, const DevicePath& pat
 }
 
 void Clients::record_result(std::uint64_t packet_id, Verdict verdict) {
+  if (packet_id >> 32U == kUnrecordedZone) {
+    const auto handler = verdict_handlers_.extract(packet_id);
+    if (handler.empty()) {
+      throw Violation("second result for packet_id={}", packet_id);
+    }
+    --pending_count_;
+    handler.mapped()(verdict);
+    return;
+  }
   Flow& flow = flows_.at(packet_id >> 32U);
   const auto operation_index = static_cast<std::uint32_t>(packet_id);
   Operation& operation = flow.operations.at(operation_index);
@@ -171,6 +191,13 @@ void Clients::find_resent_packets(ByteSpan message) {
 void Clients::record_attempt(std::uint16_t flow_index, std::uint8_t flags, bool is_from_client) {
   using Key = FlowKey<Ipv4Address>;
   if ((flags & Key::kResentFlag) == 0) {
+    return;
+  }
+  if (static_cast<PacketKind>(flags & Key::kKindMask) == PacketKind::kFragmentRequest) {
+    environment_.count_probe("resent_fragment_request");
+    return;
+  }
+  if (flow_index >= kUnrecordedZone) {
     return;
   }
   environment_.count_probe(is_from_client ? "resend_by_client" : "resend_to_service_card");

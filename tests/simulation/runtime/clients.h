@@ -1,6 +1,7 @@
 #pragma once
 
 #include "packet/flow_hasher.h"
+#include "packet/packet_parser.h"
 #include "simulation/checks/history.h"
 #include "simulation/runtime/cluster.h"
 
@@ -12,6 +13,8 @@ class ClientProcess;
 class Clients {
  public:
   static constexpr std::uint32_t kIngressesPerClient = Operation::kIngressesPerClient;
+  /// The zones from this one belong to no Flow.
+  static constexpr std::uint16_t kUnrecordedZone = 0xF000;
 
   explicit Clients(Cluster& cluster);
   ~Clients();
@@ -20,6 +23,11 @@ class Clients {
   Flow& add_flow(Flow flow);
   /// Returns the index of the new operation. Its client must have connected.
   std::uint32_t submit_packet(Flow& flow, const Packet& packet, std::uint32_t ingress_id);
+  /// As submit_packet(), for a packet that enters no history.
+  void submit_unrecorded_packet(const ParsedPacket& packet, std::uint32_t ingress_id,
+                                std::function<void(Verdict)> handle_verdict);
+  static std::variant<Ipv4Descriptor, Ipv6Descriptor> make_descriptor(const Flow& flow,
+                                                                      const Packet& packet);
 
   /// Gives `path` to the client's later packets, which wait until it is registered.
   void select_device_path(std::size_t client_index, const DevicePath& path);
@@ -42,8 +50,6 @@ class Clients {
   std::function<void(const Flow&, const Operation&)> observe_result;
 
  private:
-  static std::variant<Ipv4Descriptor, Ipv6Descriptor> make_descriptor(const Flow& flow,
-                                                                      const Packet& packet);
   void record_result(std::uint64_t packet_id, Verdict verdict);
   void find_resent_packets(ByteSpan message);
   void record_attempt(std::uint16_t flow_index, std::uint8_t flags, bool is_from_client);
@@ -54,6 +60,9 @@ class Clients {
   std::vector<std::unique_ptr<ClientProcess>> processes_;
   std::deque<Flow> flows_;
   std::size_t pending_count_ = 0;
+  /// By the packet ids of submit_unrecorded_packet().
+  std::map<std::uint64_t, std::function<void(Verdict)>> verdict_handlers_;
+  std::uint64_t next_unrecorded_id_ = std::uint64_t{kUnrecordedZone} << 32U;
 };
 
 }  // namespace flowring::simulation

@@ -12,7 +12,7 @@ Settings make_short_settings() {
   settings.max_stall = 75ms;
   settings.heartbeat_interval = 50ms;
   settings.heartbeat_timeout = 200ms;
-  settings.fragment_timeout = 30ms;
+  settings.fragment_timeout = 150ms;
   settings.rejoin_delay = 40ms;
   settings.dead_member_retention = 1s;
   settings.timeouts.tcp_half_open_ms = 450;
@@ -21,7 +21,6 @@ Settings make_short_settings() {
   settings.timeouts.tcp_closed_ms = 350;
   settings.timeouts.udp_unreplied_ms = 400;
   settings.timeouts.udp_replied_ms = 500;
-  settings.timeouts.fragment_record_ms = 350;
   return settings;
 }
 

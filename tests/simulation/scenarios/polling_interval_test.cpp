@@ -36,7 +36,6 @@ class PollingIntervalTest : public testing::Test {
                                 .tcp_established_ms = 8000,
                                 .tcp_half_closed_ms = 3000,
                                 .tcp_closed_ms = 3000,
-                                .fragment_record_ms = 3000,
                                 .port_overrides = {}};
     return config;
   }

@@ -30,6 +30,7 @@ TEST(RandomSeedTest, fixed_seeds_pass_and_reach_the_rare_cases) {
                            "message_lost_in_reset",
                            "old_store_disk",
                            "orphan_fragment_count",
+                           "resent_fragment_request",
                            "pause_before_transmission",
                            "recovery_from_own_copy",
                            "refused/replica_full",

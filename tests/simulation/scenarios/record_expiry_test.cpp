@@ -18,7 +18,6 @@ class RecordExpiryTest : public Scenario {
                                 .tcp_established_ms = kIdleTimeout.count(),
                                 .tcp_half_closed_ms = 3000,
                                 .tcp_closed_ms = 3000,
-                                .fragment_record_ms = 3000,
                                 .port_overrides = {}};
     config.settings.max_hold = 2s;
     return config;

@@ -115,7 +115,9 @@ TEST_F(ClientCoreTest, group_never_starts_with_the_id_of_a_fragment_request) {
   Ipv4PacketSteps first_fragment(descriptor);
   first_fragment.fragment.extent = {0, 8, true};
   ASSERT_TRUE(core.submit(0, ParsedPacket(first_fragment), 1000, now));
-  constexpr std::uint32_t kPacketId = 2;  // The first datagram has number 0, and its request 1.
+  first_fragment.fragment.extent = {8, 16, false};
+  ASSERT_TRUE(core.submit(0, ParsedPacket(first_fragment), 1001, now));
+  constexpr std::uint32_t kPacketId = 65537;  // The request of the first datagram has id 65536.
   submit_packet(0, kPacketId);
   const VerdictGroup verdicts{0b10, receive_packets(kCardA).at(1).reserved / 64, kAccept, {}};
   SessionHeader header = sessions[kCardA];
@@ -206,7 +208,7 @@ TEST_F(ClientCoreTest, suspected_card_is_replaced_despite_keep_alives) {
 }
 
 TEST_F(ClientCoreTest, draining_card_finishes_its_packets_and_a_fragment_delays_none) {
-  submit_packet(0, 0, PacketKind::kLaterFragment);
+  submit_packet(0, 0, PacketKind::kFragmentRequest);
   submit_packet(0, 1);
   const auto packets = receive_packets(kCardA);
   view.cards[0].status = Status::kDraining;

@@ -4,9 +4,8 @@
 #include <random>
 
 #include "packet/checksum.h"
-#include "support/known_issue.h"
 #include "support/packet_builder.h"
-#include "unit/client/fragment_client.h"
+#include "unit/client/fragment_cluster.h"
 
 namespace flowring::test_packets {
 namespace {
@@ -72,49 +71,20 @@ class FragmentChecksumTest : public testing::Test {
     if (!kIsIpv6<Address>) {
       store_checksum(packet, 10, Bytes(packet.begin(), packet.begin() + 20));
     }
-    const auto steps =
-        std::get<PacketSteps<Address>>(parse_packet({.link_type = 101,
-                                                     .bytes = std::as_bytes(std::span(packet)),
-                                                     .checksum_mode = ChecksumMode::kVerify}));
-    last_descriptor_ = steps.get_descriptor();
-    clients_.at(client_index).tracker.add_fragment({}, steps, packet_count_++);
+    const ParsedPacket fragment = parse_packet({.link_type = 101,
+                                                .bytes = std::as_bytes(std::span(packet)),
+                                                .checksum_mode = ChecksumMode::kVerify});
+    last_descriptor_ = std::get<PacketSteps<Address>>(fragment).get_descriptor();
+    cluster_.submit_fragment(fragment, client_index);
   }
 
-  void advance_time(Duration duration) {
-    for (const TimePoint end_time = now_ + duration; now_ < end_time; now_ += 1ms) {
-      ++cluster_.now_ms;
-      for (FragmentClient& client : clients_) {
-        client.poll_cluster(now_);
-      }
-    }
-  }
+  std::vector<Verdict> take_verdicts() { return cluster_.take_verdicts(); }
+  std::size_t count_connections() const { return cluster_.connections.records.size(); }
 
-  std::vector<Verdict> take_verdicts() {
-    advance_time(3s);
-    std::vector<Verdict> verdicts(std::exchange(packet_count_, 0), kNotIpVerdict);
-    for (FragmentClient& client : clients_) {
-      for (const auto& [packet_id, verdict] : std::exchange(client.results, {})) {
-        verdicts.at(packet_id) = verdict;
-      }
-      EXPECT_EQ(client.tracker.get_pending_count() + client.tracker.get_datagram_count(), 0);
-    }
-    return verdicts;
-  }
-
-  std::size_t count_connections() const {
-    return std::ranges::count_if(cluster_.records, [](const auto& entry) {
-      return entry.second.state > RecordState::kFragment;
-    });
-  }
-
-  MapTracker cluster_{make_chain_text("ct state invalid drop; udp dport 23 drop; accept")};
-  std::array<FragmentClient, 2> clients_{FragmentClient(cluster_),
-                                         FragmentClient(cluster_, 1U << 20U)};
+  FragmentCluster cluster_{"ct state invalid drop; udp dport 23 drop; accept"};
   std::uint8_t protocol_ = 0;
   std::uint16_t next_port_ = 1000;
   Descriptor<Address> last_descriptor_{};
-  std::size_t packet_count_ = 0;
-  TimePoint now_;
   std::mt19937 random_{1};
 };
 
@@ -136,8 +106,8 @@ TYPED_TEST(FragmentChecksumTest, only_an_intact_datagram_creates_a_record) {
       std::ranges::shuffle(indexes, this->random_);
       const std::size_t connection_count = this->count_connections();
       for (const int index : indexes) {
-        this->submit_fragment(payload, index);
-        this->advance_time(indexes.back() == 0 && index != 0 ? 5ms : 0ms);
+        this->submit_fragment(payload, index, round < 20 ? 0 : this->random_() % 2);
+        this->cluster_.advance_time(this->random_() % 2 * 5ms);
       }
       ASSERT_THAT(this->take_verdicts(), Each(is_corrupt ? kMalformedVerdict : kAccepted))
           << "protocol " << int{protocol} << ", round " << round;
@@ -150,16 +120,18 @@ TYPED_TEST(FragmentChecksumTest, datagram_shorter_than_its_udp_length_creates_no
   Bytes payload = this->make_segment(ip_protocol::kUdp, 443, 100);
   payload[6] = payload[7] = 0;
   payload.pop_back();
-  this->submit_fragment(payload, 0);
-  this->submit_fragment(payload, 1);
-  EXPECT_THAT(this->take_verdicts(), Each(kMalformedVerdict));
+  for (const std::size_t client_index : {0, 1}) {
+    this->submit_fragment(payload, 0);
+    this->submit_fragment(payload, 1, client_index);
+    EXPECT_THAT(this->take_verdicts(), Each(kMalformedVerdict));
+  }
   EXPECT_EQ(this->count_connections(), 0);
 }
 
 TYPED_TEST(FragmentChecksumTest, corrupt_icmp_reply_is_decided_by_its_type) {
   constexpr bool kIsIpv6Test = kIsIpv6<TypeParam>;
-  this->cluster_.load_policy(make_chain_text(kIsIpv6Test ? "icmpv6 type echo-reply drop; accept"
-                                                         : "icmp type echo-reply drop; accept"));
+  this->cluster_.connections.load_policy(make_chain_text(
+      kIsIpv6Test ? "icmpv6 type echo-reply drop; accept" : "icmp type echo-reply drop; accept"));
   for (const std::uint16_t length : {40, 100}) {
     Bytes payload = this->make_segment(ip_protocol::kIcmpOf<TypeParam>, 0, length);
     payload[0] = kIsIpv6Test ? 129 : 0;
@@ -179,70 +151,22 @@ TYPED_TEST(FragmentChecksumTest, unfragmented_corrupt_icmp_reply_has_its_type_an
   EXPECT_EQ(this->last_descriptor_.destination_port, make_icmp_port(kReplyType, 0));
 }
 
-TYPED_TEST(FragmentChecksumTest, intact_datagrams_keep_their_verdicts_on_any_path) {
-  for (const std::size_t client_count : {1, 2}) {
-    std::vector<Verdict> expected_verdicts;
-    for (int round = 0; round < 500; ++round) {
-      const bool is_denied = this->random_() % 2 == 0;
-      const Bytes payload = this->make_segment(ip_protocol::kUdp, is_denied ? 23 : 443, 150);
-      std::array indexes = {0, 1, 2};
-      std::ranges::shuffle(indexes, this->random_);
-      for (const int index : indexes) {
-        this->submit_fragment(payload, index, this->random_() % client_count);
-        this->advance_time(this->random_() % 3 * 3ms);
-        expected_verdicts.push_back(is_denied ? kDenied : kAccepted);
-      }
-      this->advance_time(client_count == 1 ? 0ms : 600ms);
-    }
-    EXPECT_EQ(this->take_verdicts(), expected_verdicts);
-  }
-}
-
-TYPED_TEST(FragmentChecksumTest, last_fragment_does_not_complete_an_older_datagram) {
-  for (const auto& [spacing, client_index] : {std::pair(0ms, 0), {10ms, 0}, {10ms, 1}}) {
-    this->submit_fragment(this->make_segment(ip_protocol::kUdp, 443, 100), 0);
-    this->advance_time(10ms);
-    const Bytes payload = this->make_segment(ip_protocol::kUdp, 23, 100);
-    this->submit_fragment(payload, 1);
-    this->advance_time(spacing);
-    this->submit_fragment(payload, 0, client_index);
-    EXPECT_THAT(this->take_verdicts(), ElementsAre(kAccepted, kDenied, kDenied));
-  }
-}
-
-TYPED_TEST(FragmentChecksumTest, remembered_first_fragment_does_not_orphan_the_next_datagram) {
-  for (const std::array<std::size_t, 3>& client_indexes :
-       {std::array<std::size_t, 3>{0, 1, 1}, {1, 0, 0}}) {
-    const Bytes payload = this->make_segment(ip_protocol::kUdp, 443, 150);
-    for (std::size_t index = 0; index < client_indexes.size(); ++index) {
-      this->submit_fragment(payload, index, client_indexes.at(index));
-      this->advance_time(10ms);
-    }
-  }
-  EXPECT_THAT(this->take_verdicts(), Each(kAccepted));
-}
-
-TYPED_TEST(FragmentChecksumTest, next_packet_of_the_connection_ends_the_deferral) {
-  FragmentClient& client = this->clients_[0];
-  this->submit_fragment(this->make_segment(ip_protocol::kUdp, 443, 100), 0);
-  Descriptor<TypeParam> descriptor = this->last_descriptor_;
-  std::swap(descriptor.source_address, descriptor.destination_address);
-  client.tracker.template submit_deferred_fragments<TypeParam>({&descriptor, 1});
-  EXPECT_EQ(client.request_count, 0);
-  std::swap(descriptor.source_port, descriptor.destination_port);
-  client.tracker.template submit_deferred_fragments<TypeParam>({&descriptor, 1});
-  EXPECT_EQ(client.request_count, 1);
-  EXPECT_THAT(this->take_verdicts(), ElementsAre(kAccepted));
-}
-
 TYPED_TEST(FragmentChecksumTest, corrupt_datagram_with_a_late_fragment_creates_no_record) {
-  Bytes payload = this->make_segment(ip_protocol::kUdp, 443, 100);
-  payload.back() ^= 1U;
-  this->submit_fragment(payload, 0);
-  this->advance_time(10ms);
-  this->submit_fragment(payload, 1);
-  EXPECT_EQ(this->take_verdicts().back(), kOrphanFragmentVerdict);
-  EXPECT_KNOWN_ISSUE(EXPECT_EQ(this->count_connections(), 0));
+  for (const std::size_t client_index : {0, 1}) {
+    Bytes payload = this->make_segment(ip_protocol::kUdp, 443, 100);
+    payload.back() ^= 1;
+    this->submit_fragment(payload, 0);
+    this->cluster_.advance_time(100ms);
+    this->submit_fragment(payload, 1, client_index);
+    EXPECT_THAT(this->take_verdicts(), Each(kMalformedVerdict));
+  }
+  EXPECT_EQ(this->count_connections(), 0);
+}
+
+TYPED_TEST(FragmentChecksumTest, fragment_of_a_later_datagram_makes_an_incomplete_one_invalid) {
+  this->submit_fragment(this->make_segment(ip_protocol::kUdp, 443, 100), 0);
+  this->submit_fragment(this->make_segment(ip_protocol::kUdp, 23, 100), 1);
+  EXPECT_THAT(this->take_verdicts(), Each(kMalformedVerdict));
 }
 
 }  // namespace

@@ -23,10 +23,15 @@ TEST(SettingsTest, port_timeout_is_added_replaced_and_removed) {
 }
 
 TEST(SettingsTest, omitted_sctp_timeouts_follow_a_longer_max_hold) {
-  const SettingValues values = get_setting_values(
-      apply_setting_values({}, {{"max_hold_ms", "4000"}, {"fragment_record_timeout_ms", "5000"}}));
+  const SettingValues values =
+      get_setting_values(apply_setting_values({}, {{"max_hold_ms", "4000"}}));
   EXPECT_EQ(values.at("sctp_cookie_wait_timeout_ms"), "8000");
   EXPECT_EQ(values.at("sctp_closed_timeout_ms"), "10000");
+}
+
+TEST(SettingsTest, obsolete_setting_is_accepted_and_ignored) {
+  EXPECT_EQ(get_setting_values(apply_setting_values({}, {{"fragment_record_timeout_ms", "500"}})),
+            get_setting_values({}));
 }
 
 TEST(SettingsTest, error_names_the_setting_and_its_value) {
@@ -41,8 +46,8 @@ TEST(SettingsTest, error_names_the_setting_and_its_value) {
       {{{"udp_port_53_timeout_ms", "10"}}, "udp_port_53_timeout_ms=10 must exceed max_hold_ms"},
       {{{"tcp_closed_timeout_ms", "1000"}}, "tcp_closed_timeout_ms=1000 must exceed max_hold_ms"},
       {{{"sctp_closed_timeout_ms", "900"}}, "sctp_closed_timeout_ms=900 must exceed max_hold_ms"},
-      {{{"max_hold_ms", "4000"}, {"dns_timeout_ms", "3000"}},
-       "dns_timeout_ms=3000, fragment_record_timeout_ms=2000 must exceed max_hold_ms=4000"},
+      {{{"max_hold_ms", "4000"}, {"dns_timeout_ms", "3000"}, {"icmp_timeout_ms", "2000"}},
+       "dns_timeout_ms=3000, icmp_timeout_ms=2000 must exceed max_hold_ms=4000"},
       {{{"suspicion_timeout_ms", "990"}}, "max_hold_ms=1000 must exceed suspicion_timeout_ms"},
   };
   for (const auto& test_case : cases) {

@@ -230,37 +230,11 @@ TEST_F(TrackerTest, policy_sees_the_type_of_an_echo_reply) {
   EXPECT_EQ(send_from_server(kIcmpReply), "accept unknown");
 }
 
-TEST_F(TrackerTest, later_fragment_waits_for_a_live_fragment_record) {
-  const auto is_waiting = [&] {
-    return tracker_.apply_descriptor(make_packet(true, kLaterFragment)).change ==
-           RecordChange::kAwaitFragment;
-  };
-  EXPECT_TRUE(is_waiting());
-  send_from_client(kFragmentVerdict,
-                   static_cast<std::uint32_t>(make_verdict(Action::kAccept, Reason::kNew)));
-  EXPECT_EQ(send_from_client(kLaterFragment), "accept new");
-  send_from_client(kFragmentVerdict,
-                   static_cast<std::uint32_t>(make_verdict(Action::kDrop, Reason::kPolicy)));
-  tracker_.fail_over();
-  EXPECT_EQ(send_from_client(kLaterFragment), "drop policy");
-  advance_time(2);
-  EXPECT_TRUE(is_waiting());
-}
-
-TEST_F(TrackerTest, deletion_without_a_nonce_finds_a_fragment_verdict_once) {
-  const PacketKind kind{static_cast<std::uint8_t>(kDeleteFragmentRecord) |
-                        FlowKey<Ipv4Address>::kResentFlag};
-  send_from_client(kFragmentVerdict, 0);
-  EXPECT_EQ(send_from_client(kind, 0), "accept established");
-  EXPECT_EQ(send_from_client(kind, 0), "drop unknown");
-}
-
 TEST_F(TrackerTest, malformed_descriptors_are_invalid_and_create_nothing) {
   for (const PacketKind kind :
        {kTcpSyn, kIcmpRequest, kSctpInit, kTruncated, PacketKind{31}, PacketKind{63}}) {
     EXPECT_EQ(send_from_client(kind), "drop invalid");
   }
-  EXPECT_EQ(send_from_client(kFragmentVerdict, 0xF1), "drop invalid");
   EXPECT_TRUE(tracker_.records.empty());
 }
 

@@ -19,6 +19,8 @@ class FlowHasherTest : public testing::Test {
     std::array<std::uint64_t, sizeof(Descriptor<Address>) / 8> words{};
     std::generate(words.begin(), words.end(), std::ref(random_));
     auto descriptor = std::bit_cast<Descriptor<Address>>(words);
+    // A kFragmentRequest has no endpoints.
+    descriptor.kind = static_cast<PacketKind>(static_cast<unsigned>(descriptor.kind) & ~0x20U);
     descriptor.destination_address = descriptor.source_address;
     for (auto count = random_() % 4; count > 0; --count) {
       descriptor.destination_address[random_() % sizeof(Address)] =
@@ -129,13 +131,12 @@ TYPED_TEST(FlowHasherTest, batches_of_every_length_equal_single_requests) {
 
 TYPED_TEST(FlowHasherTest, id_depends_on_exactly_the_bits_of_the_key) {
   constexpr std::size_t kFlagsBit = offsetof(Descriptor<TypeParam>, kind) * 8;
-  constexpr std::size_t kFragmentBit = kFlagsBit + 5;
   const FlowId zero_id = this->hasher_.make_request(Descriptor<TypeParam>{}).id;
   for (std::size_t bit = 0; bit < sizeof(Descriptor<TypeParam>) * 8; ++bit) {
     std::array<std::uint8_t, sizeof(Descriptor<TypeParam>)> bytes{};
     bytes[bit / 8] = 1U << (bit % 8);
     EXPECT_EQ(this->hasher_.make_request(std::bit_cast<Descriptor<TypeParam>>(bytes)).id != zero_id,
-              bit < kFlagsBit || bit == kFragmentBit)
+              bit < kFlagsBit)
         << "bit=" << bit;
   }
 }

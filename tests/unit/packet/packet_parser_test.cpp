@@ -147,11 +147,17 @@ TYPED_TEST(PacketParserTest, icmp_error_to_a_third_host_is_invalid) {
   EXPECT_EQ(steps.get_descriptor().kind, PacketKind::kInvalid);
 }
 
-TYPED_TEST(PacketParserTest, fragments_cannot_hide_or_overwrite_tcp_flags) {
+TYPED_TEST(PacketParserTest, first_fragment_without_tcp_flags_is_invalid_by_itself) {
   const auto steps = this->parse_steps({.protocol = 6, .has_more_fragments = true}, Bytes(8, 1));
   EXPECT_EQ(steps.get_descriptor().kind, PacketKind::kInvalid);
-  const Bytes overlap = make_ip_packet<TypeParam>({.protocol = 6, .fragment_offset = 8}, Bytes(16));
-  EXPECT_EQ(std::get<Verdict>(parse_bytes(overlap)), kMalformedVerdict);
+  EXPECT_EQ(steps.is_fragment(), !kIsIpv6<TypeParam>);
+}
+
+TEST(FragmentParserTest, ipv4_fragment_loses_its_excess_bytes_unless_a_header_may_be_there) {
+  for (const auto& [length, end] : {std::pair(15, 15), {23, 23}, {31, 24}}) {
+    const Bytes packet = make_ip_packet<Ipv4Address>({.has_more_fragments = true}, Bytes(length));
+    EXPECT_EQ(std::get<Ipv4PacketSteps>(parse_bytes(packet)).fragment.extent.end, end);
+  }
 }
 
 TEST(IcmpRedirectTest, only_a_redirect_from_a_neighbor_looks_up_its_quoted_packet) {

@@ -209,7 +209,7 @@ TEST(PendingFrames, oldest_fragment_without_a_flow_is_evicted) {
   };
   for (int round = 0; round < 100; ++round) {
     std::vector ids = {add_frame(1000, 1), add_frame(1001, PendingFrames::kNoFlow)};
-    pending.join_flow(ids[1], ids[0]);
+    pending.join_flow(ids[1], 1);
     for (std::uint32_t size = 1002; size <= 1005; ++size) {
       ids.push_back(add_frame(size, PendingFrames::kNoFlow));
     }

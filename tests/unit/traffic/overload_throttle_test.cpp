@@ -71,15 +71,5 @@ TEST_F(OverloadThrottleTest, refusals_are_reported_while_an_overload_persists) {
   EXPECT_TRUE(is_retried_);
 }
 
-TEST(OverloadThrottleOrphanTest, orphan_is_retried_only_if_a_packet_was_refused_during_its_wait) {
-  OverloadThrottle throttle;
-  const TimePoint submit_time = TimePoint() + std::chrono::seconds(1);
-  throttle.advance_time(submit_time);
-  EXPECT_FALSE(throttle.can_retry_orphan(submit_time));
-  throttle.record_verdict(make_verdict(Action::kRefused, Reason::kOverload));
-  EXPECT_TRUE(throttle.can_retry_orphan(submit_time));
-  EXPECT_FALSE(throttle.can_retry_orphan(submit_time + OverloadThrottle::kPause));
-}
-
 }  // namespace
 }  // namespace flowring

@@ -1,0 +1,130 @@
+#pragma once
+
+#include <list>
+#include <map>
+#include <span>
+#include <tuple>
+#include <vector>
+
+#include "packet/fragment_request.h"
+#include "packet/fragment_set.h"
+#include "service/datapath/held_requests.h"
+
+namespace flowring {
+
+/// The owner's side of FragmentTracker: holds the requests of each shared datagram until its first
+/// fragment's client has decided it. All its state is unanswered requests, which a failover sends
+/// again, so it needs no replica. Free of I/O; not thread-safe.
+class FragmentTable {
+ public:
+  /// Beyond this many fragments of incomplete datagrams, the oldest are refused. Orphans wait
+  /// longest, so they cannot keep out a datagram whose fragments are on their way. Complete
+  /// datagrams have an equal limit of their own.
+  static constexpr std::size_t kMaxFragmentCount = 16384;
+
+  struct Key {
+    PartitionId partition;
+    FlowId id;
+
+    bool operator<(const Key& other) const {
+      return std::tie(partition, id.words) < std::tie(other.partition, other.id.words);
+    }
+  };
+
+  struct Reply {
+    RequestOrigin origin;
+    Verdict verdict;
+  };
+
+  class Listener {
+   public:
+    virtual void send_fragment_reply(const ReplyTarget& target, Verdict reply) = 0;
+    /// Logs the results of one datagram (rule 18), and sends them once all are replicated. It is
+    /// called only from add_request(), with that request's `key`.
+    virtual void commit_fragment_results(const Key& key, std::span<const Reply> replies,
+                                         TimePoint now) = 0;
+    /// See Policy::distinguishes_paths().
+    virtual bool distinguishes_paths(bool is_ipv6, DevicePathId left, DevicePathId right) const = 0;
+
+   protected:
+    ~Listener() = default;
+  };
+
+  /// Both must outlive the object.
+  FragmentTable(const Settings& settings, Listener& listener)
+      : settings_(settings), listener_(listener) {}
+
+  /// Takes a request that has no logged result. The listener gets exactly one reply to it.
+  void add_request(const Key& key, const FragmentRequest& request, const RequestOrigin& origin,
+                   bool is_resent, TimePoint now);
+
+  /// Redirects the datagrams of the partitions in `range` that have a request from before the
+  /// partition's term (rule 12).
+  void redirect_datagrams(PartitionRange range, const ClusterState& state);
+
+  /// Ends a bounded number of expired datagrams. Returns the latest time for the next call.
+  TimePoint process_timeouts(TimePoint now);
+
+  std::size_t get_fragment_count() const {
+    return incomplete_.fragment_count + complete_.fragment_count;
+  }
+  std::uint64_t get_orphan_count() const { return orphan_count_; }
+  std::uint64_t get_evicted_count() const { return evicted_count_; }
+
+ private:
+  struct Fragment {
+    FragmentRequest request;
+    RequestOrigin origin;
+    bool is_resent;
+    /// It is no part of the datagram, and is dropped when that ends.
+    bool is_ignored = false;
+    /// A first fragment whose client is deciding the datagram.
+    bool is_answered = false;
+  };
+
+  struct Datagram;
+  /// One key has an incomplete datagram for each class of device paths, and any number of complete
+  /// ones.
+  using Datagrams = std::multimap<Key, Datagram>;
+  using Position = Datagrams::iterator;
+
+  /// The datagrams of one state, by `start_time`.
+  struct Queue {
+    std::list<Position> positions;
+    std::size_t fragment_count = 0;
+  };
+
+  struct Datagram {
+    FragmentSet set;
+    std::vector<Fragment> fragments{};
+    /// When it entered its Queue.
+    TimePoint start_time;
+    std::list<Position>::iterator queue_position{};
+    bool is_complete = false;
+  };
+
+  Queue& get_queue(const Datagram& datagram) {
+    return datagram.is_complete ? complete_ : incomplete_;
+  }
+  /// Returns false if no datagram has an earlier request of this fragment.
+  bool replace_request(const Key& key, const Fragment& fragment, TimePoint now);
+  void insert_fragment(const Key& key, Fragment fragment, TimePoint now);
+  Position find_or_add_datagram(const Key& key, const Fragment& fragment, TimePoint now);
+  void withdraw_part(const Key& key, std::uint64_t part_id, TimePoint now);
+  /// Asks for the verdict of a complete datagram, or distributes it.
+  void advance_datagram(Position position, TimePoint now);
+  /// Erases the datagram, and returns its unanswered fragments.
+  std::vector<Fragment> take_fragments(Position position);
+  /// Ends a datagram without a decision. Returns the number of its fragments that got `verdict`.
+  std::size_t abandon_datagram(Position position, Verdict verdict);
+
+  const Settings& settings_;
+  Listener& listener_;
+  Datagrams datagrams_;
+  Queue incomplete_;
+  Queue complete_;
+  std::uint64_t orphan_count_ = 0;
+  std::uint64_t evicted_count_ = 0;
+};
+
+}  // namespace flowring

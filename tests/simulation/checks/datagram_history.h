@@ -1,0 +1,41 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/clock.h"
+#include "flowring/verdict.h"
+
+namespace flowring::simulation {
+
+struct Expectations;
+
+/// One fragment and its result, as its client saw them.
+struct FragmentOperation {
+  /// Among the fragments of its datagram, by offset. A duplicate repeats an index.
+  std::uint32_t index = 0;
+  std::uint32_t ingress_id = 0;
+  TimePoint start_time = TimePoint::max();
+  TimePoint end_time = TimePoint::max();
+  std::optional<Verdict> verdict = {};
+};
+
+struct DatagramHistory {
+  /// Of the whole datagram. One that `operations` lacks was lost.
+  std::uint32_t fragment_count = 0;
+  /// The verdict of the reassembled datagram.
+  Verdict expected_verdict{};
+  std::vector<FragmentOperation> operations = {};
+
+  /// Returns when its last missing fragment was submitted, or TimePoint::max().
+  TimePoint get_completion_time() const;
+};
+
+std::string format_datagram(const DatagramHistory& datagram);
+
+/// Requires that all operations have ended. Throws Violation.
+void check_datagram(const DatagramHistory& datagram, const Expectations& expectations,
+                    Duration fragment_timeout);
+
+}  // namespace flowring::simulation

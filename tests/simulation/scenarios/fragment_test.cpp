@@ -1,0 +1,109 @@
+#include <gmock/gmock.h>
+
+#include "client/fragment_tracker.h"
+#include "simulation/scenarios/scenario.h"
+
+namespace flowring::simulation {
+namespace {
+
+using testing::Each;
+using testing::ElementsAre;
+using testing::Eq;
+using testing::Optional;
+
+/// One datagram, with its first fragment at the first client and its last at the second. Its
+/// headers and its tuple both belong to the partition (A; B).
+class FragmentScenarioTest : public Scenario {
+ protected:
+  FragmentScenarioTest() {
+    const FlowHasher hasher(cluster_.hash_key);
+    const auto is_elsewhere = [&](const auto& descriptor) {
+      return get_partition(hasher.make_request(descriptor).id.get_hash(),
+                           cluster_.config.partition_count) != flow_.partition;
+    };
+    while (is_elsewhere(descriptor_)) {
+      ++descriptor_.source_port;
+    }
+    while (is_elsewhere(encode_fragment_request(
+        compute_datagram_digest(make_datagram_key(make_fragment(0)), kNoDeviceGroup), {}))) {
+      ++datagram_id_;
+    }
+  }
+
+  Ipv4PacketSteps make_fragment(std::uint32_t index) const {
+    Ipv4PacketSteps steps(descriptor_);
+    steps.fragment = {datagram_id_, {8 * index, 8 * index + 8, index == 0}};
+    return steps;
+  }
+
+  void submit_fragment(std::uint32_t index) {
+    simulation_.clients.submit_unrecorded_packet(
+        make_fragment(index), index == 0 ? kFirstIngress : kSecondIngress,
+        [this, index](Verdict verdict) { verdicts_.at(index) = verdict; });
+  }
+
+  /// Returns once the owner holds the last fragment.
+  void share_last_fragment() {
+    submit_fragment(1);
+    environment_.run_for(FragmentTracker::kHoldTime + 2ms);
+    ASSERT_EQ(a_.get_card().get_statistics().gauges.at("held_fragment_count"), 1);
+  }
+
+  void submit_first_fragment() {
+    submit_fragment(0);
+    environment_.run_for(FragmentTracker::kHoldTime + 3ms);
+  }
+
+  Ipv4Descriptor descriptor_{{10}, {20}, 1, 443, Clients::kUnrecordedZone, 17, {}, 0, 0};
+  std::uint32_t datagram_id_ = 0;
+  std::array<std::optional<Verdict>, 2> verdicts_;
+  MemberProcess& second_interface_ = cluster_.get_member(kFirstInterfaceCardId + 1);
+};
+
+TEST_F(FragmentScenarioTest, next_owner_rebuilds_an_incomplete_datagram) {
+  share_last_fragment();
+  crash_and_repair(a_, c_);
+  submit_first_fragment();
+  simulation_.wait_for_results();
+  EXPECT_THAT(verdicts_, Each(Optional(kAcceptNew)));
+}
+
+TEST_F(FragmentScenarioTest, transfer_does_not_wait_for_an_incomplete_datagram) {
+  share_last_fragment();
+  commit_step(StepKind::kTransfer, b_);
+  submit_first_fragment();
+  environment_.run_for(10ms);
+  EXPECT_THAT(verdicts_, Each(Optional(kAcceptNew)));
+}
+
+TEST_F(FragmentScenarioTest, fragment_whose_reply_is_lost_gets_its_logged_verdict) {
+  share_last_fragment();
+  cut_data(a_, second_interface_);
+  submit_first_fragment();
+  ASSERT_THAT(verdicts_, ElementsAre(Optional(kAcceptNew), Eq(std::nullopt)));
+  crash_and_repair(a_, c_);
+  simulation_.wait_for_results();
+  EXPECT_EQ(verdicts_[1], kAcceptNew);
+}
+
+TEST_F(FragmentScenarioTest, no_verdict_precedes_the_replica_s_copy_of_the_results) {
+  descriptor_.kind = PacketKind::kInvalid;  // Its decision needs no write.
+  share_last_fragment();
+  cut_data(a_, b_);
+  submit_first_fragment();
+  EXPECT_THAT(verdicts_, Each(Eq(std::nullopt)));
+  crash_and_repair(a_, c_);
+  simulation_.wait_for_results();
+  EXPECT_THAT(verdicts_, Each(Optional(kDropInvalid)));
+}
+
+TEST_F(FragmentScenarioTest, last_card_reassembles_a_datagram) {
+  descriptor_.kind = PacketKind::kInvalid;
+  commit_repair(b_, nullptr);
+  share_last_fragment();
+  submit_first_fragment();
+  EXPECT_THAT(verdicts_, Each(Optional(kDropInvalid)));
+}
+
+}  // namespace
+}  // namespace flowring::simulation
