@@ -8,7 +8,7 @@ import time
 
 import pytest
 
-from cluster import REPOSITORY_DIRECTORY, wait_until
+from cluster import REPOSITORY_DIRECTORY, is_process_running, wait_until
 from test_full_restarts import count_cards_by_host, cut_all_power
 from test_host_restarts import (
     count_connections, create_connections, start_without_total_card_count, wait_until_rejoined)
@@ -100,6 +100,15 @@ def test_isolated_host_with_a_disk_that_lists_no_other_host_rejoins(deployment, 
     check_first_cluster_has_survived(deployment)
 
 
+def test_restart_of_crashed_processes_refuses_a_restored_directory(single_host, tmp_path):
+    start_units([single_host])
+    single_host.cut_power()
+    shutil.copytree(single_host.directory, tmp_path / "backup")
+    single_host.replace_disk(tmp_path / "backup")
+    assert "is a copy" in single_host.run_failing("restart", "--crashed")
+    assert not any(map(is_process_running, single_host.get_pids().values()))
+
+
 @pytest.mark.parametrize("has_old_disk", [False, True])
 def test_second_cluster_of_a_wrong_init_is_reported_and_ends_no_card(
         deployment, tmp_path, has_old_disk):
@@ -123,7 +132,6 @@ def test_second_cluster_of_a_wrong_init_is_reported_and_ends_no_card(
 
 def lose_first_host_and_its_peer_option(deployment):
     first_host, peer, _ = deployment.hosts
-    start_units(deployment.hosts)
     first_host.cut_power()
     wait_until(lambda: any(controller["leader"] and controller["host"] != first_host.name
                            for controller in peer.get_status()["controllers"]))
@@ -135,6 +143,7 @@ def lose_first_host_and_its_peer_option(deployment):
 @pytest.mark.parametrize("deployment", ["etcd"], indirect=True)
 def test_up_without_its_controller_peers_starts_no_second_cluster(deployment):
     first_host = deployment.hosts[0]
+    start_units(deployment.hosts)
     lose_first_host_and_its_peer_option(deployment)
     command = first_host.start_unit(timeout_s=15)
     assert "no cluster log" in command.communicate()[1]
@@ -146,11 +155,13 @@ def test_up_without_its_controller_peers_starts_no_second_cluster(deployment):
 @pytest.mark.parametrize("deployment", ["etcd"], indirect=True)
 def test_restarted_card_joins_only_its_own_cluster(deployment):
     first_host, peer, _ = deployment.hosts
+    start_units(deployment.hosts)
+    added_id = peer.run_json("card", "add")["id"]
     lose_first_host_and_its_peer_option(deployment)
     first_host.run_init()
     start_units([first_host])
     pids = peer.get_pids()
-    name = min(name for name in pids if name.startswith("service-card"))
+    name = f"service-card-{added_id}"
     os.kill(pids.pop(name), signal.SIGKILL)
     wait_until(lambda: f"restarted {name}" in peer.read_logs("supervisor"))
     time.sleep(3)  # The card asks every controller to admit it, several times a second.

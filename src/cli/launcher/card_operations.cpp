@@ -7,6 +7,7 @@
 
 #include "admin/http_error.h"
 #include "admin/status_json.h"
+#include "cli/launcher/cluster_init.h"
 #include "cli/launcher/etcd.h"
 #include "cli/launcher/host_drain.h"
 #include "cli/launcher/host_join.h"
@@ -397,6 +398,7 @@ json restart_card(const ClusterDirectory& directory, CardId id) {
 std::size_t restart_crashed_processes(const ClusterDirectory& directory) {
   AdminClient client = directory.connect();
   const HostState state = load_compatible_host_state(directory);
+  check_directory_is_original(directory, state);
   Launch launch(directory, state);
   launch.commit();
   std::size_t restarted_count = 0;

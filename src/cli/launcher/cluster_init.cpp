@@ -65,6 +65,16 @@ bool is_only_host(const ClusterDirectory& directory) {
              .is_valid();
 }
 
+void check_directory_is_original(const ClusterDirectory& directory, const HostState& state) {
+  if (!is_loopback_address(state.address.ip_address) && is_copy(directory) &&
+      !directory.has_pending_start() && count_running_processes(directory) == 0) {
+    throw std::runtime_error(
+        fmt::format("directory={} is a copy, so it may be older than the cluster: run this host's "
+                    "`up` or `join`",
+                    directory.get_path().string()));
+  }
+}
+
 InitialValues load_initial_values(const ClusterDirectory& directory) {
   InitialValues values;
   if (has_started_before(directory)) return values;

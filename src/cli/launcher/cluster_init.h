@@ -33,6 +33,10 @@ InitialValues load_initial_values(const ClusterDirectory& directory);
 bool is_copy(const ClusterDirectory& directory);
 bool is_only_host(const ClusterDirectory& directory);
 
+/// Throws std::runtime_error for a stopped copy off loopback. Its processes would continue its log,
+/// without the proof that `up` needs.
+void check_directory_is_original(const ClusterDirectory& directory, const HostState& state);
+
 /// Throws std::runtime_error if `up` with `state` would use another store than the cluster's.
 /// `etcd_conflict` is the result of place_control_plane().
 void check_store_change(const ClusterDirectory& directory, const HostState& previous_state,

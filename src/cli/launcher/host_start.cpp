@@ -21,12 +21,6 @@ using namespace std::chrono_literals;
 constexpr Duration kMaxForegroundWait = 10s;
 constexpr Duration kMaxForegroundWaitWithNoWait = 2s;
 
-std::size_t count_running_processes(const ClusterDirectory& directory) {
-  const std::vector<std::string> names = directory.list_process_names();
-  return std::count_if(names.begin(), names.end(),
-                       [&](const std::string& name) { return directory.is_process_running(name); });
-}
-
 std::vector<std::string> list_names_with_prefix(const ClusterDirectory& directory,
                                                 std::string_view prefix) {
   std::vector<std::string> names = directory.list_process_names();
@@ -35,10 +29,11 @@ std::vector<std::string> list_names_with_prefix(const ClusterDirectory& director
 }
 
 /// `had_log` tells, while no controller can read the store, that the cluster has run before.
-bool is_waiting_for_other_hosts(const StartWatcher& watcher, bool had_log,
-                                bool may_need_other_hosts) {
+bool is_waiting_for_other_hosts(const StartWatcher& watcher, const HostOptions& options,
+                                bool had_log, bool may_need_other_hosts) {
   const StartReport& report = watcher.get_report();
-  return watcher.get_wait_duration() >= kMaxForegroundWait &&
+  return watcher.get_wait_duration() >=
+             std::min<Duration>(kMaxForegroundWait, options.timeout_s * 500ms) &&
          (report.cluster_id.empty() ? had_log : report.start_generation != 0) &&
          (may_need_other_hosts || !report.is_stop_proven);
 }
@@ -57,6 +52,12 @@ void wait_for_rebalance(AdminClient& client, Launch& launch) {
 }
 
 }  // namespace
+
+std::size_t count_running_processes(const ClusterDirectory& directory) {
+  const std::vector<std::string> names = directory.list_process_names();
+  return std::count_if(names.begin(), names.end(),
+                       [&](const std::string& name) { return directory.is_process_running(name); });
+}
 
 CardCounts get_card_counts(const HostOptions& options, const Machine& machine) {
   const CardCounts defaults = choose_card_counts(machine);
@@ -141,10 +142,10 @@ StartOutcome finish_host_start(const ClusterDirectory& directory, const HostOpti
         [&] {
           has_joined = starter.advance_start();
           return has_joined ||
-                 (options.skips_wait
-                      ? starter.has_all_cards() ||
-                            watcher.get_wait_duration() >= kMaxForegroundWaitWithNoWait
-                      : is_waiting_for_other_hosts(watcher, had_log, may_need_other_hosts));
+                 (options.skips_wait ? starter.has_all_cards() || watcher.get_wait_duration() >=
+                                                                      kMaxForegroundWaitWithNoWait
+                                     : is_waiting_for_other_hosts(watcher, options, had_log,
+                                                                  may_need_other_hosts));
         });
   } catch (const std::exception&) {
     if (!launch.is_committed() &&

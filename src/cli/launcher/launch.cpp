@@ -250,6 +250,9 @@ void Launch::start_cards(std::vector<DaemonConfig> cards) {
   for (const DaemonConfig& card : cards) ports_.lock_port(card.address.port);
   for (DaemonConfig& card : cards) {
     if (card.address.port == 0) card.address.port = ports_.allocate_port();
+    for (const DaemonConfig& daemon : existing_daemons) {  // For `card add`.
+      if (card.cluster_id.empty()) card.cluster_id = daemon.cluster_id;
+    }
   }
   assign_cpus(state_.cpu_layout, existing_daemons, cards);
   fork_server_ = std::make_unique<ForkServer>();
