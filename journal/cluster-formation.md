@@ -51,6 +51,15 @@ so hosts that start together still return only when the cluster serves. Without 
 
 `init` starts no process, and the controller commits the first entry at the next `up`. With controller peers, no entry can be committed before a second host has joined.
 
+## Found while testing
+
+- With three controllers on one host, any of them could write the first entry, and so record its own id as the first. Only the first decides now.
+- `restart --crashed` in a restored directory continued its log without any proof, and the cards of `card add` named no cluster id.
+- `up` on an empty disk without its `--controller-peers` did not always wait: cards without a leader brought it the log, and it then led with SQLite, beside the peers' etcd.
+  A controller without peers now continues no log that has some (`test_up_without_its_controller_peers_does_not_lead_with_sqlite`).
+
+The launcher did not shrink as expected: `init`, the export from SQLite, the background start and the summary added about 500 lines more than the deletions removed.
+
 ## What was deleted
 
 The ICMP and TCP probes, each service card's TCP listener, the allocation file, the ids in heartbeats, presumed exits, the abandonment, and `up`'s listening for waiting hosts.

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import re
 import shutil
 import signal
 import time
@@ -146,10 +147,32 @@ def test_up_without_its_controller_peers_starts_no_second_cluster(deployment):
     start_units(deployment.hosts)
     lose_first_host_and_its_peer_option(deployment)
     command = first_host.start_unit(timeout_s=15)
-    assert "no cluster log" in command.communicate()[1]
+    # A card that has not heard the new leader yet may still bring the log.
+    assert re.search("no cluster log|with --controller-peers", command.communicate()[1])
     assert command.returncode == 1
     finish_commands([first_host.start_unit(PEER_OPTION)])
     assert count_cards_by_host(deployment) == [4, 3, 3]
+
+
+@pytest.mark.parametrize("deployment", ["etcd"], indirect=True)
+def test_up_without_its_controller_peers_does_not_lead_with_sqlite(deployment):
+    first_host, *peers = deployment.hosts
+    for peer in peers:
+        peer.start_arguments.append("--no-restart")
+    start_units(deployment.hosts)
+    pids = [pid for peer in peers for name, pid in peer.get_pids().items() if "controller" in name]
+    for pid in pids:
+        os.kill(pid, signal.SIGSTOP)
+    first_host.cut_power()
+    first_host.replace_disk()
+    first_host.start_arguments.remove(PEER_OPTION)
+    command = first_host.start_unit(timeout_s=15)
+    assert "192.0.2.2 and 192.0.2.3" in command.communicate()[1]
+    assert command.returncode == 1
+    for pid in pids:
+        os.kill(pid, signal.SIGCONT)
+    finish_commands([first_host.start_unit(PEER_OPTION)])
+    assert count_cards_by_host(deployment) == [3, 3, 3]
 
 
 @pytest.mark.parametrize("deployment", ["etcd"], indirect=True)

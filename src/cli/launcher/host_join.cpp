@@ -3,7 +3,6 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <ranges>
 
 #include "admin/http_error.h"
 #include "base/text_file.h"
@@ -265,7 +264,9 @@ void follow_later_start(const ClusterDirectory& directory, const json& bootstrap
   }
   const bool had_supervisor = directory.is_process_running(kSupervisorProcessName);
   // In reverse order, the supervisor goes first. It has the earlier state.
-  for (const std::string& name : directory.list_process_names() | std::views::reverse) {
+  std::vector<std::string> names = directory.list_process_names();
+  std::reverse(names.begin(), names.end());
+  for (const std::string& name : names) {
     if (name != kStarterProcessName && name.find("card") == std::string::npos) {
       launch.remove_process(name);
     }

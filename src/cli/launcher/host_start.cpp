@@ -28,14 +28,16 @@ std::vector<std::string> list_names_with_prefix(const ClusterDirectory& director
   return names;
 }
 
-/// `had_log` tells, while no controller can read the store, that the cluster has run before.
-bool is_waiting_for_other_hosts(const StartWatcher& watcher, const HostOptions& options,
-                                bool had_log, bool may_need_other_hosts) {
-  const StartReport& report = watcher.get_report();
-  return watcher.get_wait_duration() >=
-             std::min<Duration>(kMaxForegroundWait, options.timeout_s * 500ms) &&
-         (report.cluster_id.empty() ? had_log : report.start_generation != 0) &&
-         (may_need_other_hosts || !report.is_stop_proven);
+/// Returns whether the cluster has run before, as far as this host knows.
+bool is_later_start(const ClusterDirectory& directory, const HostState& state, bool is_join,
+                    const StartReport& report) {
+  const bool was_member = is_join ? directory.get_original_marker().is_valid()
+                                  : read_start_record(directory.get_path()) != 0;
+  if (!report.cluster_id.empty()) {
+    return report.start_generation != 0 && (is_join || was_member || state.is_initialized);
+  }
+  // Controller peers have a log that they cannot read without a quorum.
+  return was_member && state.controllers.front().ip_address != state.controllers.back().ip_address;
 }
 
 /// The cards serve during a rebalance. After an error, a service manager would kill them, and begin
@@ -127,10 +129,16 @@ StartOutcome finish_host_start(const ClusterDirectory& directory, const HostOpti
   HostStarter starter(directory, state, launch);
   const StartWatcher& watcher = starter.get_watcher();
   lock = {};  // `down` may end a long wait.
-  const bool had_log =
-      state.controllers.front().ip_address != state.controllers.back().ip_address &&
-      (pending.is_join ? directory.get_original_marker().is_valid()
-                       : read_start_record(directory.get_path()) != 0);
+  const auto can_return_early = [&] {
+    if (options.skips_wait) {
+      return starter.has_all_cards() || watcher.get_wait_duration() >= kMaxForegroundWaitWithNoWait;
+    }
+    const StartReport& report = watcher.get_report();
+    return watcher.get_wait_duration() >=
+               std::min<Duration>(kMaxForegroundWait, options.timeout_s * 500ms) &&
+           (may_need_other_hosts || !report.is_stop_proven) &&
+           is_later_start(directory, state, pending.is_join, report);
+  };
   bool has_joined = false;
   try {
     launch.wait_until(
@@ -141,11 +149,7 @@ StartOutcome finish_host_start(const ClusterDirectory& directory, const HostOpti
         },
         [&] {
           has_joined = starter.advance_start();
-          return has_joined ||
-                 (options.skips_wait ? starter.has_all_cards() || watcher.get_wait_duration() >=
-                                                                      kMaxForegroundWaitWithNoWait
-                                     : is_waiting_for_other_hosts(watcher, options, had_log,
-                                                                  may_need_other_hosts));
+          return has_joined || can_return_early();
         });
   } catch (const std::exception&) {
     if (!launch.is_committed() &&

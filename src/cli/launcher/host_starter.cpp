@@ -32,8 +32,8 @@ FileDescriptor HostStarter::acquire_lock() const {
 
 AdminClient HostStarter::connect_to_all() const {
   std::vector<NodeAddress> controllers = state_.controllers;
-  std::ranges::rotate(controllers,
-                      std::ranges::find(controllers, watcher_.get_report().controller));
+  std::rotate(controllers.begin(), std::ranges::find(controllers, watcher_.get_report().controller),
+              controllers.end());
   return {controllers, load_cluster_key(directory_.get_key_path())};
 }
 
@@ -53,7 +53,9 @@ bool HostStarter::advance_start() {
                        launch_);
     return false;
   }
-  const json members = watcher_.connect().call_any_controller("/v1/members");
+  // Many hosts poll at once, and only restore_controller_ids() can need the others' members.
+  const json members = watcher_.connect().list_host_members(
+      report.first_controller_id == 0 ? "" : state_.address.host);
   {
     const FileDescriptor lock = acquire_lock();
     if (!report.admits_cards() && !report.wait_reason.empty()) ensure_client_config();

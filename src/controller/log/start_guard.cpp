@@ -105,7 +105,8 @@ void StartGuard::detect_running_cluster(TimePoint now) {
   const auto is_running = [&](const Member& member) {
     return member.state != MemberState::kDead && peers_.is_heard(member.node_id, now);
   };
-  if (config_.rejoins_running_cluster && std::ranges::any_of(state_.get_members(), is_running)) {
+  if (config_.rejoins_running_cluster && std::ranges::any_of(state_.get_members(), is_running) &&
+      list_unknown_peers().empty()) {
     listener_.handle_event({ControllerEvent::Severity::kInfo,
                             fmt::format("continuing the cluster of start_generation={}",
                                         state_.get_start_generation())});
@@ -131,7 +132,7 @@ void StartGuard::record_exit_statement(const ExitStatement& statement) {
 std::string StartGuard::describe_missing_proof(TimePoint now) const {
   const std::vector<NodeAddress>& controllers = config_.member.controller_addresses;
   if (!store_.has_read_store()) {
-    return std::ranges::any_of(controllers, std::bind_front(&StartGuard::is_remote, this))
+    return has_peers()
                ? "the metadata store has no quorum. Start the other controllers' hosts, with "
                  "`flowring up` or `join`"
                : "";
@@ -142,6 +143,12 @@ std::string StartGuard::describe_missing_proof(TimePoint now) const {
         "answers. If every card has stopped, run `flowring down` and `flowring up`, or raise "
         "start_generation",
         config_.start_generation);
+  }
+  if (const std::set<std::string> peers = list_unknown_peers(); !peers.empty()) {
+    return fmt::format(
+        "the cluster has controllers on other hosts. Repeat `flowring up` with --controller-peers "
+        "and the addresses {}, in their original order",
+        fmt::join(peers, " and "));
   }
   if (!decides_start()) {
     return fmt::format(
@@ -214,6 +221,28 @@ std::set<std::string> StartGuard::list_unconfirmed_hosts(TimePoint now) const {
     }
   }
   return hosts;
+}
+
+std::set<std::string> StartGuard::list_unknown_peers() const {
+  std::set<std::string> addresses;
+  if (!config_.rejoins_running_cluster || has_peers()) {
+    return addresses;
+  }
+  for (const Member& member : state_.get_members()) {
+    if (member.role == MemberRole::kController) {
+      addresses.insert(member.address.ip_address);
+    }
+  }
+  if (addresses.size() == 1) {
+    return {};  // This host may have had another address.
+  }
+  addresses.erase(config_.member.address.ip_address);
+  return addresses;
+}
+
+bool StartGuard::has_peers() const {
+  return std::ranges::any_of(config_.member.controller_addresses,
+                             std::bind_front(&StartGuard::is_remote, this));
 }
 
 bool StartGuard::may_lack_hosts(TimePoint now) const {

@@ -57,6 +57,10 @@ class StartGuard {
   std::string describe_missing_cards(TimePoint now) const;
   /// Returns the hosts of the log's cards that hold a copy, and may still be running.
   std::set<std::string> list_unconfirmed_hosts(TimePoint now) const;
+  /// Returns the addresses of the log's controller peers, if this controller has none. Its store is
+  /// then not theirs, so an entry in it would fork the log.
+  std::set<std::string> list_unknown_peers() const;
+  bool has_peers() const;
   /// A log that was restored from a backup may lack the hosts that run the cluster.
   bool may_lack_hosts(TimePoint now) const;
   bool is_remote(const NodeAddress& address) const;
