@@ -54,6 +54,10 @@ Conntrack skips AH and tracks the inner protocol. nftables stops at AH, so rules
 Such a request is full, so the vector kernel never sees it as steady and has no new instruction. A record that AH opened is never steady, because the
 filter of a policy change speaks only for the first packet. Listings show the bit, since an upgrade would otherwise reject these records.
 
+A tester found that Linux 7.3 also deletes an entry that AH opened when its client sends without AH, and decides that packet as a first one. The older source that was read has
+no such rule, and the first comparison never changed a direction's use of the header. Without the rule, plain packets ride on a connection that was admitted only as AH.
+The tracker now does the same, and the comparison draws the header for each packet. Linux also deletes on a malformed packet, which here reaches no record; that passes nothing denied.
+
 A wrong guess: the first comparison gave each direction of an SCTP flow the header independently, and differed. That was the row on handshakes from the other side.
 
 ## UDP to port 53

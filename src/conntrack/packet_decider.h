@@ -140,16 +140,12 @@ class PacketDecider {
     return is_usable;
   }
 
-  std::uint8_t get_authenticated_flag() const {
-    return is_authenticated_ ? RecordValue::kAuthenticatedFlag : 0;
-  }
-
   void create_record(const RecordValue* existing, RecordState state, std::uint8_t shared_flags) {
     const std::uint8_t dirty_flag =
         existing != nullptr ? existing->local_flags & RecordValue::kDirtyFlag : 0;
     decision_.value =
         RecordValue{{0, 0}, now_ms_, state, 0, shared_flags, dirty_flag, rules_.policy_generation};
-    decision_.value.extra_flags = get_authenticated_flag();
+    decision_.value.extra_flags = is_authenticated_ ? RecordValue::kAuthenticatedFlag : 0;
     decision_.change = existing != nullptr ? RecordChange::kWrite : RecordChange::kCreate;
     decision_.device_path_id = path_id_;
     decision_.is_new_record = true;
@@ -213,10 +209,8 @@ class PacketDecider {
            apply_tcp_packet(value, event_) <= TransitionResult::kIgnored;
   }
 
-  /// Returns true if rules see the packet as they saw the one that opened the connection.
-  bool matches_opener() const {
+  bool has_opener_devices() const {
     return path_id_ == decision_.device_path_id &&
-           is_authenticated_ == decision_.value.is_authenticated() &&
            event_.is_reversed == decision_.value.is_opener_reversed();
   }
 
@@ -225,7 +219,7 @@ class PacketDecider {
   /// finishes_restart() and confirms_successor().
   bool admit_successor() {
     const RecordValue& value = decision_.value;
-    if (matches_opener()) {
+    if (has_opener_devices()) {
       return true;
     }
     if (!apply_policy(TrackingState::kNew, Reason::kNew)) {
@@ -272,8 +266,6 @@ class PacketDecider {
         event_.is_reversed != decision_.value.is_opener_reversed()) {
       decision_.value.local_flags ^= sctp_flags::kOpenedByReplySide;
     }
-    decision_.value.extra_flags &= ~RecordValue::kAuthenticatedFlag;
-    decision_.value.extra_flags |= get_authenticated_flag();
     decision_.value.policy_generation = rules_.policy_generation;
     decision_.device_path_id = path_id_;
     decision_.change = RecordChange::kWrite;
@@ -282,6 +274,12 @@ class PacketDecider {
   /// Decides a packet from its record. Returns false if the record's connection is over.
   bool continue_connection() {
     const bool is_reply = event_.is_reversed != decision_.value.is_origin_reversed();
+    // As in Linux, a client cannot continue without the header with which it was admitted.
+    if (kIsIpv6<Address> && decision_.value.is_authenticated() && !is_authenticated_ && !is_reply)
+        [[unlikely]] {
+      decision_.change = RecordChange::kDelete;
+      return false;
+    }
     if (starts_successor() && !admit_successor()) [[unlikely]] {
       return true;
     }
@@ -291,7 +289,7 @@ class PacketDecider {
       if (may_have_successor && is_reply && event_.kind == PacketKind::kTcpSynAck) [[unlikely]] {
         decision_.value.shared_flags |= tcp_flags::kLastWasIgnoredSyn;
       }
-      if (finishes_restart(is_reply) && !matches_opener() &&
+      if (finishes_restart(is_reply) && !has_opener_devices() &&
           find_rule(TrackingState::kNew).is_accepted) [[unlikely]] {
         store_devices();
       }
@@ -305,7 +303,7 @@ class PacketDecider {
           !apply_policy(TrackingState::kNew, Reason::kNew)) {
         return true;
       }
-      if (confirms_successor(is_reply) && !matches_opener() &&
+      if (confirms_successor(is_reply) && !has_opener_devices() &&
           find_rule(TrackingState::kNew).is_accepted) [[unlikely]] {
         store_devices();
       }

@@ -39,6 +39,13 @@ def test_flow_is_tracked_by_its_inner_protocol(cluster):
         DENIED, NEW, ESTABLISHED, ESTABLISHED, DENIED, RELATED, UNKNOWN]
 
 
+def test_client_cannot_continue_without_the_header(cluster):
+    load_rules(cluster, ESTABLISHED_RULE, f"{INSIDE} meta l4proto ah accept")
+    assert replay_packets(cluster, [AH_QUERY, AH_REPLY]) == [NEW, ESTABLISHED]
+    for packet in (QUERY, AH_REPLY):
+        assert replay_packets(cluster, [packet]) == [DENIED]
+
+
 def test_policy_load_sees_the_header_of_the_first_packet_after_a_move(cluster):
     load_rules(cluster, ESTABLISHED_RULE, f"{INSIDE} accept")
     for zone, query in enumerate([QUERY, AH_QUERY] * 2):

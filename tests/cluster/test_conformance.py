@@ -16,12 +16,12 @@ import pytest
 
 from cluster import wait_until
 from random_flows import (
-    FLOW_GENERATORS, SCTP, generate_flow, generate_fragments, generate_lossy_sctp,
-    generate_lossy_tcp, generate_sctp_chunks, generate_tcp_flags,
+    FLOW_GENERATORS, SCTP, generate_bad_lengths, generate_flow, generate_fragments,
+    generate_lossy_sctp, generate_lossy_tcp, generate_sctp_chunks, generate_tcp_flags,
 )
 from replay_client import DENIED, parse_verdicts, replay_packets
 from synthetic_packets import (
-    ACK, FIN, RST, SYN, Direction, insert_authentication_header, pack_capture, pack_icmp,
+    ACK, FIN, RST, SYN, TCP, Direction, insert_authentication_header, pack_capture, pack_icmp,
 )
 from test_devices import ESTABLISHED_RULE, load_rules
 
@@ -138,28 +138,36 @@ def test_device_rules_get_the_kernel_verdicts(cluster, run_kernel):
     assert find_differences(kernel_output, replay_packets(cluster, packets, "--zone=1"))
 
 
+def has_unusual_tcp_flags(ipv6_packet):
+    return ipv6_packet[6] == TCP and ipv6_packet[53] not in (
+        SYN, SYN | ACK, ACK, FIN | ACK, RST, RST | ACK)
+
+
 @requires_kernel
 @pytest.mark.parametrize("rules", [
     ("meta l4proto ah drop", ESTABLISHED_RULE, "ct state invalid drop", "accept"),
     (ESTABLISHED_RULE, "ct state invalid drop", "meta l4proto ah accept"),
     ("meta l4proto ah ct state != established accept", "ct state invalid drop",
      "meta l4proto { tcp, sctp, icmpv6 } accept"),
-], ids=["denied", "required", "by_state"])
+    (ESTABLISHED_RULE, "ct state invalid drop", "accept"),
+], ids=["denied", "required", "by_state", "optional"])
 def test_authentication_headers_get_the_kernel_verdicts(cluster, run_kernel, rules):
-    """Each flow has the header in all of its packets, or in those of one direction."""
     policy = load_rules(cluster, *rules)
     disable_expiry(cluster)
     random = Random(4)
     generators = [generator for generator in FLOW_GENERATORS
-                  if generator not in (generate_fragments, generate_lossy_tcp)]
+                  if generator not in (generate_fragments, generate_lossy_tcp)] * 500
     packets = []
-    for flow in generate_flows(random, generators * 150):
+    for generator, flow in zip(generators, generate_flows(random, generators)):
         if flow and flow[0][0] >> 4 == 6:
-            plain_source = random.choice([None, random.choice(flow)[8:24]])
-            if flow[0][6] == SCTP:  # Unlike in Linux, each side's handshake must pass the policy.
-                plain_source = None
-            packets += [packet if packet[8:24] == plain_source
-                        else insert_authentication_header(packet) for packet in flow]
+            # Two documented differences: a malformed packet without the header ends no connection,
+            # and each side's SCTP handshake must pass the policy.
+            is_uniform = generator is generate_bad_lengths or (
+                flow[0][6] == SCTP and any("l4proto" in rule for rule in rules))
+            probability = 1 if is_uniform else random.choice([0.3, 0.7, 0.9, 1])
+            packets += [insert_authentication_header(packet)
+                        if random.random() < probability or has_unusual_tcp_flags(packet)
+                        else packet for packet in flow]
     kernel_output = run_kernel(packets, policy)[0]
     assert not find_differences(kernel_output, replay_packets(cluster, packets))
 
