@@ -12,7 +12,7 @@ after an empty or old disk behind a cut, behind firewalls that reject, and when 
 ## Rules
 
 - A log's first entry needs the marker `only-host`, or loopback. `init` writes it, and so does `up` with a key that no cluster can have.
-- An empty table needs a positive statement for each holder of a copy, and one from any other host unless the marker is still valid.
+- An empty table needs a positive statement for each holder of a copy, and one from another host that the log lists. If it lists none, the marker must still be valid.
 - An id is never reused, and comes from the log. Between two tables, the first controller appends entries that only reserve ids and change no leader.
   It does so only after the proof above: an entry on an old disk behind a cut would fork the log.
 - A host starts no card before it has those ids. `processes/pending-start.json` holds what it owes, and one idempotent step function works it off, in the command and then in the process `starter`.
@@ -57,6 +57,9 @@ so hosts that start together still return only when the cluster serves. Without 
 - `restart --crashed` in a restored directory continued its log without any proof, and the cards of `card add` named no cluster id.
 - `up` on an empty disk without its `--controller-peers` did not always wait: cards without a leader brought it the log, and it then led with SQLite, beside the peers' etcd.
   A controller without peers now continues no log that has some (`test_up_without_its_controller_peers_does_not_lead_with_sqlite`).
+- An independent test started a second table from a backup in two ways. A new host's `join` counted as the other host's statement, although it knew nothing; and a backup of release 0.3.0 got the marker,
+  while its log listed the other hosts as dead. Only a listed host's statement counts now, and the marker excuses no listed host. A backup of an earlier release that lists none remains a limit.
+- The same test found that only `up` vouched for the cards of a directory's earlier address, so a moved `join` blocked the start.
 
 The launcher did not shrink as expected: `init`, the export from SQLite, the background start and the summary added about 500 lines more than the deletions removed.
 

@@ -95,10 +95,40 @@ def test_isolated_host_with_an_empty_disk_rejoins(deployment, store, service_car
 
 def test_isolated_host_with_a_disk_that_lists_no_other_host_rejoins(deployment, tmp_path):
     host = lose_first_host_disk(deployment, tmp_path / "backup")
-    with deployment.isolate_host(host):
-        start_units([host])
+    new_host = deployment.create_host("host4")
+    matches = [f"iifname eth0 ip {field} 192.0.2.2-192.0.2.3" for field in ("saddr", "daddr")]
+    with deployment.network.drop_packets(matches):
+        # A host that the log does not list knows nothing of the others.
+        start_units([host, new_host])
         wait_for_background_reason(host, "other hosts may still run the cluster")
+        new_host.run("down")
     check_first_cluster_has_survived(deployment)
+
+
+def test_directory_of_an_earlier_release_waits_for_a_host_that_it_lists(deployment):
+    first_host, second_host, _ = deployment.hosts
+    first_host.start_arguments, first_host.service_card_count = ["up", "--capacity=200k"], 3
+    start_units([first_host, second_host])
+    second_host.run("down")
+    first_host.run("down")
+    (first_host.directory / "original").unlink()  # Earlier releases leave no marker.
+    command = first_host.start_unit()
+    wait_for_reason(command, "other hosts may still run the cluster")
+    first_host.run("card", "remove", "--force", "--host", second_host.name)
+    finish_commands([command])
+    wait_until(lambda: len(first_host.get_members()) == 5)
+
+
+def test_joined_host_starts_at_a_new_address_after_a_full_stop(deployment):
+    first_host, second_host, third_host = deployment.hosts
+    start_units(deployment.hosts)
+    for host in deployment.hosts:
+        host.run("down", "--no-wait")
+    moved_host = deployment.create_host("host4")
+    third_host.directory.rename(moved_host.directory)
+    moved_host.name = third_host.name
+    start_units([first_host, second_host, moved_host])
+    assert count_cards_by_host(deployment) == [3, 3, 3]
 
 
 def test_restart_of_crashed_processes_refuses_a_restored_directory(single_host, tmp_path):

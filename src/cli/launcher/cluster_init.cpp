@@ -102,8 +102,8 @@ void initialize_cluster(const ClusterDirectory& directory, InitOptions options) 
   const FileDescriptor lock = claim_directory(directory);
   if (has_started_before(directory) && !options.is_forced) {
     throw std::runtime_error(fmt::format(
-        "directory={} has a cluster, which `flowring up` starts. To change its store, or to start "
-        "it without the other hosts, run `flowring down` on every host and add --force",
+        "directory={} has a cluster, which `flowring up` starts. To change its store, or to use a "
+        "restored directory, run `flowring down` on every host and add --force",
         directory.get_path().string()));
   }
   PortAllocator ports(state.address.ip_address, state.address.port);

@@ -65,17 +65,6 @@ ControllerOptions make_store_options(const HostState& state) {
   return options;
 }
 
-/// This host cannot test the ports of an earlier name or address. On the same machine,
-/// claim_directory() checks that they have exited. On another, only `down` shows that.
-std::string find_stopped_host(const ClusterDirectory& directory, const HostState& previous_state,
-                              const NodeAddress& address) {
-  if (!previous_state.stopped_host.empty()) return previous_state.stopped_host;  // A repeated `up`.
-  const NodeAddress& previous = previous_state.address;
-  const bool has_stopped = previous.host == address.host ? previous.ip_address != address.ip_address
-                                                         : directory.list_process_names().empty();
-  return has_stopped ? previous.host : "";
-}
-
 ClusterPlan plan_cluster(const ClusterOptions& options, const HostState& previous_state) {
   const Machine machine = inspect_machine();
   ClusterPlan plan;
@@ -164,7 +153,7 @@ void start_cluster(const ClusterDirectory& directory, ClusterOptions options) {
   inherit_options(previous_state, options.host, options.store);
   ClusterPlan plan = plan_cluster(options, previous_state);
   HostState& state = plan.state;
-  const std::string stopped_host = find_stopped_host(directory, previous_state, state.address);
+  state.stopped_host = find_stopped_host(directory, state.address);
   FileDescriptor lock = claim_directory(directory);
   state.start_generation = choose_start_generation(previous_state);
 
@@ -173,8 +162,6 @@ void start_cluster(const ClusterDirectory& directory, ClusterOptions options) {
   const std::string etcd_conflict =
       place_control_plane(directory, options.store, previous_state, launch.get_ports(), state);
   if (should_choose_relay_port(options, state)) place_relays(launch.get_ports(), state);
-  // The cards of the original may still be running.
-  if (!is_copy(directory)) state.stopped_host = stopped_host;
   check_store_change(directory, previous_state, etcd_conflict, state);
   const bool is_unused_key = install_first_host_key(directory, options.host, previous_state, state);
   directory.save_host_state(state);

@@ -57,8 +57,6 @@ HostState load_previous_state(const ClusterDirectory& directory) {
   HostState state = directory.has_host_state() ? directory.load_host_state() : HostState{};
   if (!has_start_record(directory.get_path(), state.start_generation)) {
     state.uses_etcd = state.previously_used_etcd;
-  } else {
-    state.stopped_host.clear();
   }
   return state;
 }

@@ -215,6 +215,7 @@ void join_cluster(const ClusterDirectory& directory, const JoinOptions& options)
   HostState state;
   state.address = choose_host_address(host, find_source_address(seed));
   state.cpu_layout = options.cpu_layout.value_or(plan_cpu_layout(machine, counts, host.cpus));
+  state.stopped_host = find_stopped_host(directory, state.address);
   state.is_supervised = !host.skips_supervision;
   state.relay_datagram_rate = host.relay_datagram_rate;
   PendingStart pending{.counts = counts,

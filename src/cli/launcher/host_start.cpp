@@ -6,6 +6,7 @@
 #include <csignal>
 
 #include "base/text_file.h"
+#include "cli/launcher/cluster_init.h"
 #include "cli/launcher/etcd.h"
 #include "cli/launcher/host_starter.h"
 #include "client/client_config.h"
@@ -72,6 +73,22 @@ NodeAddress choose_host_address(const HostOptions& options, const std::string& d
       options.address.empty() ? default_ip_address : resolve_ip_address(options.address);
   return {options.host.empty() ? get_host_name() : options.host, ip_address,
           options.port.value_or(is_loopback_address(ip_address) ? 0 : kDefaultPort)};
+}
+
+// This host cannot test the ports of an earlier name or address. On the same machine,
+// claim_directory() checks that they have exited. On another, only `down` shows that.
+std::string find_stopped_host(const ClusterDirectory& directory, const NodeAddress& address) {
+  // The cards of a copy's original may still be running.
+  if (!directory.has_host_state() || is_copy(directory)) return {};
+  const HostState state = directory.load_host_state();
+  if (!state.stopped_host.empty() &&
+      !has_start_record(directory.get_path(), state.start_generation)) {
+    return state.stopped_host;  // The last start did not finish.
+  }
+  const bool has_stopped = state.address.host == address.host
+                               ? state.address.ip_address != address.ip_address
+                               : directory.list_process_names().empty();
+  return has_stopped ? state.address.host : "";
 }
 
 FileDescriptor claim_directory(const ClusterDirectory& directory) {

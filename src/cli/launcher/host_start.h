@@ -35,6 +35,9 @@ CardCounts get_card_counts(const HostOptions& options, const Machine& machine);
 /// Returns the value of HostState::address.
 NodeAddress choose_host_address(const HostOptions& options, const std::string& default_ip_address);
 
+/// Returns the value of HostState::stopped_host. Call it before claim_directory().
+std::string find_stopped_host(const ClusterDirectory& directory, const NodeAddress& address);
+
 /// Creates and locks the directory. Throws std::runtime_error if a cluster is running in it.
 [[nodiscard]] FileDescriptor claim_directory(const ClusterDirectory& directory);
 

@@ -78,6 +78,7 @@ bool HostStarter::advance_start() {
     request_stale_member_removal(directory_, state_, client);
     return false;
   }
+  if (!std::exchange(state_.stopped_host, {}).empty()) directory_.save_host_state(state_);
   directory_.remove_pending_start();
   launch_.commit();
   if (const LocalMarker marker = directory_.get_original_marker(); !marker.is_valid())

@@ -42,6 +42,7 @@ struct HostState {
   /// The store of the last successful start, which counts until `start_generation` has started.
   bool previously_used_etcd = false;
   /// The directory's earlier host name, if its cards have exited and had another name or address.
+  /// It is cleared when the new cards have joined.
   std::string stopped_host;
   /// They never change, because the data directories of etcd record them.
   std::vector<EtcdMember> etcd_members;

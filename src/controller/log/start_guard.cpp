@@ -120,13 +120,16 @@ void StartGuard::detect_running_cluster(TimePoint now) {
 }
 
 void StartGuard::record_exit_statement(const ExitStatement& statement) {
-  has_remote_statement_ |= !statement.sender_ip_address.empty() &&
-                           statement.sender_ip_address != config_.member.address.ip_address;
+  // A host that the log does not list knows nothing of its table.
+  bool is_listed = !state_.has_table();
   for (const Member& member : state_.get_members()) {
     if (statement.cards.contains({member.card_id, member.pid})) {
       exited_nodes_.insert(member.node_id);
+      is_listed = true;
     }
   }
+  has_remote_statement_ |= is_listed && !statement.sender_ip_address.empty() &&
+                           statement.sender_ip_address != config_.member.address.ip_address;
 }
 
 std::string StartGuard::describe_missing_proof(TimePoint now) const {
@@ -182,11 +185,21 @@ std::string StartGuard::describe_missing_proof(TimePoint now) const {
         "the link. If a host is certainly off, run `flowring card remove --force --host NAME`",
         fmt::join(hosts, ", "));
   }
-  if (may_lack_hosts(now)) {
-    return "other hosts may still run the cluster. Run `flowring join` on one of them, or restore "
-           "the link. If none does, run `flowring down`, `flowring init --force` and `flowring up`";
+  if (has_remote_proof(now)) {
+    return {};
   }
-  return {};
+  // The store may be a backup, from before those hosts returned or others joined.
+  if (const std::set<std::string> hosts = list_silent_remote_hosts(); !hosts.empty()) {
+    return fmt::format(
+        "other hosts may still run the cluster. Run `flowring join` on one of {}, or restore the "
+        "link. If none does, run `flowring card remove --force --host NAME`",
+        fmt::join(hosts, ", "));
+  }
+  return config_.is_only_host()
+             ? ""
+             : "this directory may be a backup, and other hosts may still run the cluster. Restore "
+               "the link. If none does, run `flowring down`, `flowring init --force` and `flowring "
+               "up`";
 }
 
 std::string StartGuard::describe_missing_cards(TimePoint now) const {
@@ -245,12 +258,27 @@ bool StartGuard::has_peers() const {
                              std::bind_front(&StartGuard::is_remote, this));
 }
 
-bool StartGuard::may_lack_hosts(TimePoint now) const {
-  return !has_remote_statement_ && removed_nodes_.empty() &&
-         std::ranges::none_of(
-             peers_.list_joiners(now),
-             [&](const PeerRecord* joiner) { return is_remote(joiner->join_request->address); }) &&
-         !config_.is_only_host();
+bool StartGuard::has_remote_proof(TimePoint now) const {
+  const auto is_from_listed_host = [&](const PeerRecord* joiner) {
+    const NodeAddress& address = joiner->join_request->address;
+    return is_remote(address) &&
+           (!state_.has_table() ||
+            std::ranges::any_of(state_.get_members(), [&](const Member& member) {
+              return member.address.ip_address == address.ip_address;
+            }));
+  };
+  return has_remote_statement_ || !removed_nodes_.empty() ||
+         std::ranges::any_of(peers_.list_joiners(now), is_from_listed_host);
+}
+
+std::set<std::string> StartGuard::list_silent_remote_hosts() const {
+  std::set<std::string> hosts;
+  for (const Member& member : state_.get_members()) {
+    if (is_remote(member.address) && !exited_nodes_.contains(member.node_id)) {
+      hosts.insert(member.address.host);
+    }
+  }
+  return hosts;
 }
 
 bool StartGuard::is_remote(const NodeAddress& address) const {

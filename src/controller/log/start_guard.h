@@ -61,8 +61,10 @@ class StartGuard {
   /// then not theirs, so an entry in it would fork the log.
   std::set<std::string> list_unknown_peers() const;
   bool has_peers() const;
-  /// A log that was restored from a backup may lack the hosts that run the cluster.
-  bool may_lack_hosts(TimePoint now) const;
+  /// Returns whether another host of the log, or the operator, has stated a stop.
+  bool has_remote_proof(TimePoint now) const;
+  /// Unlike list_unconfirmed_hosts(), includes members that are dead or hold no copy.
+  std::set<std::string> list_silent_remote_hosts() const;
   bool is_remote(const NodeAddress& address) const;
 
   const ControllerConfig& config_;

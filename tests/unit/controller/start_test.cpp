@@ -74,6 +74,9 @@ TEST_F(StartTest, log_gets_no_entry_until_every_holder_and_another_host_have_sta
   EXPECT_EQ(store_.get_last_version(), version);
 
   get_controller().record_exit_statement({.sender_ip_address = "192.0.2.200", .cards = {}});
+  EXPECT_FALSE(get_start_status().is_stop_proven);  // The log does not list that host.
+  statement.sender_ip_address = "192.0.2.200";
+  get_controller().record_exit_statement(statement);
   EXPECT_TRUE(get_start_status().is_stop_proven);
   EXPECT_EQ(wait_for_result(get_controller(), allocation).first_card_id, kControllerId + 1);
 }
