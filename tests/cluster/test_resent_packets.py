@@ -7,9 +7,12 @@ from concurrent.futures import ThreadPoolExecutor
 from itertools import chain, cycle
 from random import Random
 
+import pytest
+
 from fault_scenario import SETTINGS
-from random_flows import generate_lossy_tcp, generate_tcp_flags
+from random_flows import generate_lossy_tcp, generate_sctp_chunks, generate_tcp_flags
 from replay_client import replay_packets
+from synthetic_packets import ACK, RST, SYN
 from test_conformance import disable_expiry, generate_flows
 from test_devices import ESTABLISHED_RULE, load_rules
 
@@ -30,13 +33,29 @@ def pause_with_unread_replies(interface_card, service_cards):
     signal_cards([interface_card], signal.SIGCONT)
 
 
-def test_capture_keeps_its_verdicts_while_interface_cards_pause(start_cluster):
+def generate_cancelled_download(random, directions):
+    """The client answers each segment in flight with an RST. Only a late one is exact."""
+    client, server = directions
+    number = random.getrandbits(31) + 10**6
+    yield client.build_tcp(SYN, number - 1, 0)
+    yield server.build_tcp(SYN | ACK, 0, number)
+    yield client.build_tcp(ACK, number, 1)
+    for offset in [-5000, 5000] * 40 + [0] + [-5000] * 20:
+        yield client.build_tcp(RST, number + offset, 0)
+    yield client.build_tcp(SYN, number + 10**6, 0)
+
+
+@pytest.mark.parametrize("generators", [
+    pytest.param([generate_tcp_flags, generate_lossy_tcp] * 1500, id="tcp"),
+    pytest.param([generate_cancelled_download, generate_sctp_chunks] * 1500, id="resets_and_sctp"),
+])
+def test_capture_keeps_its_verdicts_while_interface_cards_pause(start_cluster, generators):
     settings = SETTINGS | {"suspicion_timeout_ms": 160, "lease_duration_ms": 128}
     cluster = start_cluster("--service-cards", 4, "--interface-cards", 2, "--set",
                             *(f"{name}={value}" for name, value in settings.items()))
     load_rules(cluster, ESTABLISHED_RULE, "ct state new accept")
     disable_expiry(cluster)
-    flows = generate_flows(Random(3), [generate_tcp_flags, generate_lossy_tcp] * 1500)
+    flows = generate_flows(Random(3), generators)
     packets = list(chain(*flows))
     expected_verdicts = replay_packets(cluster, packets)
     status = cluster.get_status()
