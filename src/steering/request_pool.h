@@ -129,7 +129,11 @@ inline void RequestPool::finish_packet(PendingPacket packet, Verdict verdict) {
   const std::uint64_t packet_bit = std::uint64_t{1} << packet.get_offset();
   if (verdict != RequestBatch::kCommonVerdict) {
     get_request(packet).verdict = verdict;
-    refusals_.record_verdict(verdict);
+    // A closed session ends all its packets, so none of them is overtaken.
+    if (RecentRefusals::is_refusal(verdict) && !sessions_.is_closed(batch.session_index))
+        [[unlikely]] {
+      refusals_.record_refusal();
+    }
     batch.other_mask |= packet_bit;
   }
   batch.decided_mask |= packet_bit;

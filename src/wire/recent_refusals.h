@@ -12,10 +12,13 @@ namespace flowring {
 class RecentRefusals {
  public:
   /// Takes any verdict or reply code.
-  void record_verdict(Verdict verdict) {
+  static constexpr bool is_refusal(Verdict verdict) {
     const Action action = get_action(verdict);
-    if (action == Action::kRefused || action == Action::kTimeout || verdict == kLateReply)
-        [[unlikely]] {
+    return action == Action::kRefused || action == Action::kTimeout || verdict == kLateReply;
+  }
+
+  void record_verdict(Verdict verdict) {
+    if (is_refusal(verdict)) [[unlikely]] {
       record_refusal();
     }
   }

@@ -71,7 +71,7 @@ MUTATIONS = {
         "service/datapath/request_executor_resend.cpp", "writes.front().follows_refusal == 0 &&",
         ""),
     "refusal_by_interface_card": Edit(
-        "steering/request_pool.h", "refusals_.record_verdict(verdict);", ""),
+        "steering/request_pool.h", "refusals_.record_refusal();", ""),
     "waiting_verdict_order": Edit(
         "service/replication/output_commit.cpp", "verdicts.size() > 1 &&", "false &&"),
     "tombstone_verdict_order": Edit(

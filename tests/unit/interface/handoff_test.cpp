@@ -130,6 +130,27 @@ TEST_F(LatePacketTest, it_is_refused_if_it_is_overtaken_during_a_transfer) {
   EXPECT_EQ(get_action(verdicts.at(0)), Action::kRefused);
 }
 
+TEST_F(RouterTest, requests_report_a_refusal_for_max_hold_unless_its_session_was_closed) {
+  const auto reports_refusal = [&](Verdict verdict) {
+    submit_packet(2);
+    const Batch batch = receive_batch(kCardB);
+    answer_all(batch, verdict);
+    return (batch.header.header.flags & RequestsHeader::kRefusalFlag) != 0;
+  };
+  EXPECT_FALSE(reports_refusal(make_verdict(Action::kRefused, Reason::kTableFull)));
+  now += kMaxHold;
+  EXPECT_TRUE(reports_refusal(kAccept));
+  now += std::chrono::milliseconds(1);
+  EXPECT_FALSE(reports_refusal(kAccept));
+
+  submit_packet(0);
+  sessions.open_session(kClient, 0, now);
+  run_duty_cycle();
+  packet_count = 0;
+  verdicts.clear();
+  EXPECT_FALSE(reports_refusal(kAccept));
+}
+
 TEST_F(RouterTest, extension_travels_only_with_its_kind_in_every_attempt) {
   submit_packet(0, PacketKind::kSctpInit);
   submit_packet(0, PacketKind::kSctpTaggedInitAck);
