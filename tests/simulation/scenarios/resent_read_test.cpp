@@ -41,6 +41,9 @@ TEST_F(ResentReadTest, unknown_segment_is_not_accepted_by_the_steady_record_of_l
   for (const Packet& packet : {kSyn, kSynAck, kData, kData}) {
     submit_packet(packet);
   }
+  while (!flow_.operations[first].verdict) {
+    decide_packet(kData, kSecondIngress);  // The steady path needs a lease.
+  }
   EXPECT_EQ(wait_for_second_attempts(first),
             (std::vector{kDropUnknown, kAcceptNew, kAcceptEstablished, kAcceptEstablished,
                          kAcceptEstablished}));
@@ -53,7 +56,8 @@ TEST_F(ResentReadTest, ignored_reset_does_not_close_once_a_later_segment_has_mad
   const auto first = submit_packet({PacketKind::kTcpRst, false, kAckNumbers[3]});
   submit_packet({PacketKind::kData, true, kAckNumbers[3]});  // It is no write.
   EXPECT_EQ(wait_for_second_attempts(first), std::vector(2, kAcceptEstablished));
-  EXPECT_EQ(decide_packet(kSyn), kAcceptEstablished);  // On a closed record it would be `new`.
+  // A closed record would accept this stale RST.
+  EXPECT_EQ(decide_packet({PacketKind::kTcpRst, false, kAckNumbers[2]}), kDropInvalid);
 }
 
 TEST_F(ResentReadTest, packets_without_a_record_keep_their_verdicts_through_a_policy_load) {
