@@ -48,6 +48,8 @@ struct Operation {
   bool is_resent = false;
   /// It was given to a second interface card.
   bool is_resent_by_client = false;
+  /// Of the last attempt that set `is_resent`.
+  TimePoint resend_time = {};
 
   std::uint32_t get_client_index() const { return ingress_id / kIngressesPerClient; }
   bool is_decided() const { return verdict && get_action(*verdict) <= Action::kDrop; }

@@ -55,7 +55,10 @@ Clients::Clients(Cluster& cluster)
         cluster, kFirstClientPort + index, seed_addresses,
         [this](const PacketResult& result) { record_result(result.packet_id, result.verdict); }));
   }
-  cluster.network.observe_message = [this](ByteSpan message) { find_resent_packets(message); };
+  cluster.network.observe_message = [this](ByteSpan message) {
+    find_resent_packets(message);
+    refusal_monitor.observe_message(message, environment_.get_time());
+  };
 }
 
 Clients::~Clients() = default;
@@ -206,6 +209,7 @@ void Clients::record_attempt(std::uint16_t flow_index, std::uint8_t flags, bool 
     Operation& operation = flow.operations[index];
     if (operation.packet.kind == static_cast<PacketKind>(flags & Key::kKindMask)) {
       operation.is_resent = true;
+      operation.resend_time = environment_.get_time();
       operation.is_resent_by_client = operation.is_resent_by_client || is_from_client;
     }
   }

@@ -3,6 +3,7 @@
 #include "packet/flow_hasher.h"
 #include "packet/packet_parser.h"
 #include "simulation/checks/history.h"
+#include "simulation/checks/refusal_monitor.h"
 #include "simulation/runtime/cluster.h"
 
 namespace flowring::simulation {
@@ -48,6 +49,7 @@ class Clients {
 
   /// Runs when an operation has its verdict.
   std::function<void(const Flow&, const Operation&)> observe_result;
+  RefusalMonitor refusal_monitor;
 
  private:
   void record_result(std::uint64_t packet_id, Verdict verdict);
