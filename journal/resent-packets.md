@@ -62,3 +62,39 @@ A cheaper filter in the client would be as inexact as the sequencer.
 - **Ring.** `std::deque` allocated and read its oldest entry on the write path. One ring of the maximum size is as fast as this one, but would in time occupy 14 MB or more in every card, also in 1,000 idle ones. So the ring consists of blocks of 1,024 results, and grows only while its oldest block is within the retention.
 - **Waiting verdicts.** Inserting a reader's verdict into the sorted queue moves up to the whole queue, which is long while a replica is silent. Such verdicts go into a separate ordered map.
 - **Result groups.** One id out of sequence used to split a batch's results into groups of one. A batch now stores the first id of each run. Joining all ids within a distance of 64 was rejected: the API promises that a group spans `submit` calls only if their ids are consecutive, and the bridge relies on that.
+
+## Tests that changed
+
+| Scenarios | Why |
+|---|---|
+| Four with two failures, such as `rule_6_resent_miss_overrides_its_first_attempt` | A [merge is a gap](bug-resent-packets-fail-three-seeds.md), so they get `timeout` |
+| Three that kept a packet in the client behind another, such as `packet_first_sent_after_a_polling_gap_survives_its_owners_crash` | No packet waits there any more. The packet is now rejected as late and queued again. That showed that a rejected attempt counted as the first one, whose result might be gone. It no longer does |
+
+The simulator checks the order of verdicts, and 40% of its seeds send longer bursts on one ingress per client. Two of 40,000 seeds then gave a saved packet `timeout` under a single failure, both through the refusal bit.
+
+- In one, an interface card had failed over 200 ms earlier. It counted the packets of the closed session as refused, although no later packet of theirs can run. It no longer does.
+- In the other, the table was full. That is the price of the bit. The checker now permits such a timeout if it saw a refusal on the wire shortly before, and the ingress has a later packet of the flow.
+
+Under a flood the bit is always set. A failover then times out a read whose record another ingress closed or replaced just before the next write. A bit for each flow would avoid that, but costs a cache miss for each write, and a flood would fill its table.
+
+Small random samples detect neither the omission of the RST's write nor that of the reverse assignment, and the simulator's batches are too small to be coalesced. `ResentReadTest`, `ResentDatagramTest` and `RequestPoolTest` cover them.
+The first forms of two of those scenarios missed their mutations: one had no lease, so no packet took the steady path, and the other's last packet had the same verdict on a closed record.
+
+## Cost
+
+The machine was shared, with a load average of about 110 on 32 cores. Old and new ran alternately.
+
+| | Before | After |
+|---|---|---|
+| `packet_path_benchmark`, 48 cards, 2,048 packets: client, ns per packet | 49, 48, 32, 35, 39 | 4.0, 4.8, 4.0, 4.3, 3.8 |
+| The same: interface card, requests | 33, 31, 23, 24, 25 | 23, 24, 24, 26, 22 |
+| The same: interface card, replies | 6.5, 6.0, 4.0, 4.1, 5.6 | 4.5, 4.8, 4.8, 5.0, 4.5 |
+| `service_card_benchmark --profile first-packets`, ns per packet | 747, 755, 703, 690 | 721, 637, 621, 617 |
+| The same under callgrind: instructions in requests, stream items and released verdicts, for 1 M packets | 3,074 M | 3,003 to 3,017 M |
+| `--profile mobile` under callgrind | 365.9 M | 366.6 M |
+
+`packet_path_benchmark` had aborted, because its tuples had only 32 random bits, so colliding ones probably waited in the sequencer beyond the end of a round. With random addresses it runs in both versions.
+The gain of the write path is that of the ring, less the 8 more bytes of each result; the two were not measured apart. A logged result takes 40 bytes, as before. Each ignored RST is a write, which a sender who knows
+the tuple could already force by alternating SYN and ACK. Re-sent TCP data leaves the steady path. No cluster rate and no failover delay on real processes was measured.
+
+Packet numbers still take 8 bytes per request. A base for each ingress and message with a 16-bit offset would take about 2, and is not built.
