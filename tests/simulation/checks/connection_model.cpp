@@ -21,8 +21,9 @@ std::uint64_t ConnectionModel::encode_state() const {
   return state;
 }
 
-std::vector<ConnectionModel> ConnectionModel::list_failover_states(bool is_rollback) const {
-  if (has_initial_acks_ && !is_rollback) {
+std::vector<ConnectionModel> ConnectionModel::list_failover_states(bool is_rollback,
+                                                                   bool is_merge) const {
+  if (has_initial_acks_ && !is_rollback && !is_merge) {
     return {*this};
   }
   // The last reachable card also keeps the advances between pairs to itself.

@@ -17,7 +17,7 @@ class ConnectionModel {
   /// Decides `packet` under a policy that permits the flow.
   Outcome apply_packet(FlowType type, const Packet& packet);
   /// Returns the states that a failover can leave.
-  std::vector<ConnectionModel> list_failover_states(bool is_rollback) const;
+  std::vector<ConnectionModel> list_failover_states(bool is_rollback, bool is_merge) const;
   /// Returns the state once every segment from before the last failover has left the network.
   ConnectionModel end_segment_lifetime() const {
     ConnectionModel model = *this;

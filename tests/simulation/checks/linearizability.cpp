@@ -255,7 +255,10 @@ class Checker {
         context_.partition.repairs.has_overlap(candidate.activity_time - 1ms, now_)) {
       const bool is_rollback =
           context_.partition.rollbacks.has_overlap(candidate.activity_time - 1ms, now_);
-      for (const ConnectionModel& model : candidate.model.list_failover_states(is_rollback)) {
+      const bool is_merge =
+          context_.partition.merges.has_overlap(candidate.activity_time - 1ms, now_);
+      for (const ConnectionModel& model :
+           candidate.model.list_failover_states(is_rollback, is_merge)) {
         add_candidate({model, candidate.applied_mask, candidate.activity_time});
       }
     }

@@ -100,8 +100,9 @@ void LogMonitor::handle_assignment(PartitionId id, const Assignment& previous,
   timeline.old_copies.set_condition(
       current.backup.holder != kNoNode || !current.retired_copies.empty(), now);
   if (is_settled(current)) {
-    for (Periods* periods : {&timeline.handoffs, &timeline.repairs, &timeline.single_copy,
-                             &timeline.losses, &timeline.rollbacks, &timeline.restorations}) {
+    for (Periods* periods :
+         {&timeline.handoffs, &timeline.repairs, &timeline.merges, &timeline.single_copy,
+          &timeline.losses, &timeline.rollbacks, &timeline.restorations}) {
       periods->set_condition(false, now);
     }
   } else if (current.term != previous.term) {
@@ -122,6 +123,7 @@ void LogMonitor::handle_assignment(PartitionId id, const Assignment& previous,
     }
     if (current.transfer_source == kNoNode) {
       timeline.repairs.set_condition(previous.term != 0, now);
+      timeline.merges.set_condition(!current.owner.is_complete || timeline.merges.is_open(), now);
       count_repair_probes(previous, current);
     }
   } else if (current.owner.is_complete && !previous.owner.is_complete) {

@@ -59,6 +59,8 @@ struct PartitionTimeline {
   Periods handoffs;
   /// From a repair: an idle timer may restart, and an acknowledgement number may be lost.
   Periods repairs;
+  /// From a repair that left the owner incomplete: a retired copy may revoke saved numbers.
+  Periods merges;
   /// From a repair that left no replica: a packet may be answered from one copy.
   Periods single_copy;
   /// From a declared loss: a record may disappear.
