@@ -9,7 +9,6 @@
 //   4. W's second attempt follows them all, and assigns their positions from the last to the first.
 
 #include <algorithm>
-#include <ranges>
 
 #include "service/datapath/request_executor.h"
 #include "service/datapath/request_result.h"
@@ -102,7 +101,8 @@ bool RequestExecutor::release_ambiguous_requests(const StagedRequest<Address>& s
              std::chrono::milliseconds(attempts.max_age_ms) >= state_.get_settings().max_hold) {
     writes = writes.first(1);
   }
-  for (HeldRequest& held : std::views::reverse(requests)) {
+  for (std::size_t index = requests.size(); index-- != 0;) {
+    HeldRequest& held = requests[index];
     held.origin.earlier_verdict =
         assign_earlier_verdict(std::get<Request<Address>>(held.request), held.origin.device_path_id,
                                writes, policy_.get_rules(), to_tick_ms(now));

@@ -73,22 +73,51 @@ TEST_F(ResentReadTest, packets_without_a_record_keep_their_verdicts_through_a_po
   EXPECT_EQ(wait_for_second_attempts(first), (std::vector{kDropUnknown, kDropUnknown, kAcceptNew}));
 }
 
-TEST_F(ResentReadTest, verdict_does_not_wait_behind_that_of_a_later_write_of_another_flow) {
-  Flow* other_flow = &simulation_.clients.add_flow({});
-  while (other_flow->partition != flow_.partition) {
-    other_flow = &simulation_.clients.add_flow({});
+class VerdictOrderTest : public Scenario {
+ protected:
+  /// Returns another flow of the partition. If `shares_low_bits`, the owner cannot tell the numbers
+  /// of its writes from those of `flow_`.
+  Flow& add_neighbor_flow(bool shares_low_bits) {
+    Clients& clients = simulation_.clients;
+    const auto get_hash = [&](const Flow& flow) {
+      return clients.visit_request(flow, [](const auto& request) { return request.id.get_hash(); });
+    };
+    const FlowHash own_hash = get_hash(flow_);
+    for (;; clients.add_flow({})) {
+      Flow flow{.index = static_cast<std::uint16_t>(clients.get_flows().size())};
+      for (flow.port = 10'000; flow.port != 0; ++flow.port) {
+        const FlowHash hash = get_hash(flow);
+        if (get_partition(hash, cluster_.config.partition_count) == flow_.partition &&
+            ((hash ^ own_hash) % 16384 == 0) == shares_low_bits) {
+          return clients.add_flow(flow);
+        }
+      }
+    }
   }
-  open_connection();
-  const auto acknowledgement_cut = cut_data(b_, a_);
-  submit_packet(kFin, kSecondIngress);
-  cut_data(a_, b_);
-  simulation_.clients.submit_packet(*other_flow, kSyn, kSecondIngress);
-  environment_.run_for(1ms);
-  const auto first = submit_packet(kLookup);
-  network_.remove_cut(acknowledgement_cut);
-  environment_.run_for(1ms);
-  EXPECT_EQ(decide_packet(kLookup), kAcceptEstablished);
-  EXPECT_EQ(flow_.operations[first].verdict, kAcceptEstablished);
+
+  /// Two lookups follow `write`, whose acknowledgement arrives between them. A later write of
+  /// `other_flow` stays unacknowledged.
+  void expect_ordered_lookups(const Packet& write, Flow& other_flow, Verdict expected_verdict) {
+    open_connection();
+    const auto acknowledgement_cut = cut_data(b_, a_);
+    submit_packet(write, kSecondIngress);
+    cut_data(a_, b_);
+    simulation_.clients.submit_packet(other_flow, kSyn, kSecondIngress);
+    environment_.run_for(1ms);
+    const auto first = submit_packet(kLookup);
+    network_.remove_cut(acknowledgement_cut);
+    environment_.run_for(1ms);
+    EXPECT_EQ(decide_packet(kLookup), expected_verdict);
+    EXPECT_EQ(flow_.operations[first].verdict, expected_verdict);
+  }
+};
+
+TEST_F(VerdictOrderTest, reader_does_not_wait_behind_a_later_write_of_another_flow) {
+  expect_ordered_lookups(kFin, add_neighbor_flow(false), kAcceptEstablished);
+}
+
+TEST_F(VerdictOrderTest, reader_of_a_tombstone_does_not_outlast_it) {
+  expect_ordered_lookups(kDelete, add_neighbor_flow(true), kDropUnknown);
 }
 
 /// The flow has been replied.

@@ -132,9 +132,12 @@ TEST_F(RequestPoolTest, batch_keeps_any_number_of_different_verdicts) {
 }
 
 TEST_F(RequestPoolTest, groups_of_one_batch_share_a_message) {
+  constexpr unsigned kGroupCount = 5;
+  static_assert((kMaxMessageSize - sizeof(SessionHeader)) / sizeof(VerdictGroup) % kGroupCount !=
+                0);
   while (batch_count < 3000) {
-    const PendingPacket batch = add_batch<Ipv4Address>(7);
-    for (unsigned offset = 0; offset < 7; ++offset) {
+    const PendingPacket batch = add_batch<Ipv4Address>(kGroupCount);
+    for (unsigned offset = 0; offset < kGroupCount; ++offset) {
       finish_packets(batch, 1U << offset, make_verdict(Action::kDrop, static_cast<Reason>(offset)));
     }
   }
@@ -143,7 +146,7 @@ TEST_F(RequestPoolTest, groups_of_one_batch_share_a_message) {
   const auto messages = sink.take_messages(kClient);
   ASSERT_GT(messages.size(), 2);
   for (const MessageBytes& message : messages) {
-    EXPECT_EQ(ByteReader(message).read_value<SessionHeader>()->count % 7, 0);
+    EXPECT_EQ(ByteReader(message).read_value<SessionHeader>()->count % kGroupCount, 0);
   }
 }
 
