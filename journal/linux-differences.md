@@ -94,3 +94,8 @@ Instructions by callgrind, for each change against its parent. The first three c
 | Late segments, SCTP and [the RST rule](reset-limits.md) together | +28 | +1 | +1 | 0 |
 
 The hasher tests the new bit in the comparison that finds ICMP, and unrolling that loop more than pays for it. Callgrind runs its 128-bit code; the loop is the same with AVX-512.
+
+## The last reachable card
+
+It refuses the packet that would take a flow to port 53 to its next stage, as it refuses a first reply. Passing it would promise a timeout that a rollback undoes.
+A flow that has reached the last stage passes.
