@@ -133,10 +133,12 @@ def test_joined_host_starts_at_a_new_address_after_a_full_stop(deployment):
 
 def test_restart_of_crashed_processes_refuses_a_restored_directory(single_host, tmp_path):
     start_units([single_host])
+    controller_id = single_host.get_leader()["id"]
     single_host.cut_power()
     shutil.copytree(single_host.directory, tmp_path / "backup")
     single_host.replace_disk(tmp_path / "backup")
-    assert "is a copy" in single_host.run_failing("restart", "--crashed")
+    for command in ("restart --crashed", f"card restart {controller_id}"):
+        assert "is a copy" in single_host.run_failing(*command.split())
     assert not any(map(is_process_running, single_host.get_pids().values()))
 
 
@@ -291,6 +293,7 @@ def test_init_fixes_the_address_store_and_first_values(single_host, tmp_path):
     assert single_host.run_json("settings", "show")["unconfirmed_quota_percent"] == 21
     single_host.run("settings", "set", "unconfirmed_quota_percent=22")
     single_host.run("down")
+    single_host.run("init", "--force")
     assert "--policy and --settings" in single_host.run_failing(
         "init", "--force", "--metadata-store=sqlite")
     single_host.run_up()

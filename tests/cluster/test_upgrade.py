@@ -40,6 +40,15 @@ def test_directory_of_an_earlier_release_keeps_its_policy_and_settings(
     assert len({member["id"] for member in cluster.get_members()}) == (9 if moves_to_etcd else 7)
 
 
+def test_store_stays_if_its_policy_would_not_load_again(create_cluster):
+    """The policy of 0.3.0-lenient has `accept }`, which that release accepted."""
+    cluster = create_cluster()
+    copy_release("0.3.0-lenient", cluster)
+    assert "--policy" in cluster.run_failing("init", "--force", "--metadata-store=etcd")
+    cluster.run_up()
+    assert "tcp dport 8443 accept" in cluster.run("policy", "show").stdout
+
+
 def test_single_host_of_an_earlier_release_needs_no_init(namespace_prefix, create_cluster):
     cluster = create_cluster(namespace_prefix)
     copy_release("0.3.0", cluster)

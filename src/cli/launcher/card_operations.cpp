@@ -33,6 +33,7 @@ HostState load_compatible_host_state(const ClusterDirectory& directory) {
                     "connection unless you first list them as in docs/cutover.md",
                     state.wire_version, kWireProtocolVersion));
   }
+  check_directory_is_original(directory, state);
   return state;
 }
 
@@ -398,7 +399,6 @@ json restart_card(const ClusterDirectory& directory, CardId id) {
 std::size_t restart_crashed_processes(const ClusterDirectory& directory) {
   AdminClient client = directory.connect();
   const HostState state = load_compatible_host_state(directory);
-  check_directory_is_original(directory, state);
   Launch launch(directory, state);
   launch.commit();
   std::size_t restarted_count = 0;

@@ -67,7 +67,7 @@ bool is_only_host(const ClusterDirectory& directory) {
 
 void check_directory_is_original(const ClusterDirectory& directory, const HostState& state) {
   if (!is_loopback_address(state.address.ip_address) && is_copy(directory) &&
-      !directory.has_pending_start() && count_running_processes(directory) == 0) {
+      !directory.has_pending_start()) {
     throw std::runtime_error(
         fmt::format("directory={} is a copy, so it may be older than the cluster: run this host's "
                     "`up` or `join`",
@@ -110,16 +110,30 @@ void initialize_cluster(const ClusterDirectory& directory, InitOptions options) 
   const bool changes_store =
       !place_control_plane(directory, options.store, previous_state, ports, state).empty() ||
       state.uses_etcd != previous_state.uses_etcd;
+  if (!changes_store && has_started_before(directory) &&
+      (options.values.policy_text || !options.values.settings.empty())) {
+    throw std::invalid_argument(
+        "the store stays, so pass --policy and --settings to `flowring up`");
+  }
   InitialValues values = changes_store ? export_previous_values(directory, previous_state, options)
                                        : load_initial_values(directory);
   if (options.values.policy_text) values.policy_text = options.values.policy_text;
   options.values.settings.merge(values.settings);
   values.settings = options.values.settings;
+  try {
+    if (values.policy_text) check_policy(*values.policy_text);
+  } catch (const PolicyError& error) {
+    // An earlier release may have stored a policy that a new start rejects.
+    throw std::runtime_error(error.format("the stored policy") +
+                             "; pass a corrected one as --policy");
+  }
 
   // In this order, an interrupted `init` keeps the values, and can be repeated.
   save_initial_values(directory, values);
-  fs::remove(directory.get_path() / kStartRecordFileName);
-  if (changes_store) abandon_stores(directory, /*keeps_sqlite=*/false);
+  if (changes_store) {
+    fs::remove(directory.get_path() / kStartRecordFileName);
+    abandon_stores(directory, /*keeps_sqlite=*/false);
+  }
   install_key(directory, key, state.address.ip_address);
   directory.save_host_state(state);
   if (!options.host.key_file.empty())

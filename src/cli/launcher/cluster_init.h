@@ -33,7 +33,7 @@ InitialValues load_initial_values(const ClusterDirectory& directory);
 bool is_copy(const ClusterDirectory& directory);
 bool is_only_host(const ClusterDirectory& directory);
 
-/// Throws std::runtime_error for a stopped copy off loopback. Its processes would continue its log,
+/// Throws std::runtime_error for a copy off loopback. Its processes would continue its log,
 /// without the proof that `up` needs.
 void check_directory_is_original(const ClusterDirectory& directory, const HostState& state);
 

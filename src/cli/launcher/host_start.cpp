@@ -22,6 +22,12 @@ using namespace std::chrono_literals;
 constexpr Duration kMaxForegroundWait = 10s;
 constexpr Duration kMaxForegroundWaitWithNoWait = 2s;
 
+std::size_t count_running_processes(const ClusterDirectory& directory) {
+  const std::vector<std::string> names = directory.list_process_names();
+  return std::count_if(names.begin(), names.end(),
+                       [&](const std::string& name) { return directory.is_process_running(name); });
+}
+
 std::vector<std::string> list_names_with_prefix(const ClusterDirectory& directory,
                                                 std::string_view prefix) {
   std::vector<std::string> names = directory.list_process_names();
@@ -55,12 +61,6 @@ void wait_for_rebalance(AdminClient& client, Launch& launch) {
 }
 
 }  // namespace
-
-std::size_t count_running_processes(const ClusterDirectory& directory) {
-  const std::vector<std::string> names = directory.list_process_names();
-  return std::count_if(names.begin(), names.end(),
-                       [&](const std::string& name) { return directory.is_process_running(name); });
-}
 
 CardCounts get_card_counts(const HostOptions& options, const Machine& machine) {
   const CardCounts defaults = choose_card_counts(machine);

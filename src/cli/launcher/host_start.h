@@ -28,8 +28,6 @@ struct HostOptions {
   bool skips_supervision = false;
 };
 
-std::size_t count_running_processes(const ClusterDirectory& directory);
-
 CardCounts get_card_counts(const HostOptions& options, const Machine& machine);
 
 /// Returns the value of HostState::address.

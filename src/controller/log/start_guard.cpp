@@ -211,9 +211,11 @@ std::string StartGuard::describe_missing_cards(TimePoint now) const {
     return {};
   }
   return fmt::format(
-      "{} of {} service cards have asked to join. Start the others, as with "
-      "`flowring join`",
-      count, count_required_cards());
+      "{} of {} service cards have asked to join. Start the others, as with `flowring join`, or "
+      "lower {}",
+      count, count_required_cards(),
+      config_.rejoins_running_cluster ? "--total-service-cards of `up`"
+                                      : "initial_service_card_count");
 }
 
 std::set<std::string> StartGuard::list_unconfirmed_hosts(TimePoint now) const {
