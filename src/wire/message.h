@@ -11,7 +11,7 @@
 namespace flowring {
 
 /// Links refuse a peer whose version differs.
-inline constexpr std::uint16_t kWireProtocolVersion = 8;
+inline constexpr std::uint16_t kWireProtocolVersion = 9;
 
 /// The index of a cluster log entry. The first entry has version 1.
 using RingVersion = std::uint32_t;
