@@ -51,8 +51,27 @@ and that no first fragment takes another's: `reordered_fragment_joins_an_incompl
 ## Evidence
 
 Random sequences of reordered, repeated, overlapping, empty, oversized and lost fragments, IPv4 and IPv6, UDP and TCP, went through `replay` and through a Linux 7.3 router.
-Of the first 12,000 datagrams, 14 differed: Linux keeps the length that an empty IPv6 fragment states, even if that is the datagram's first to arrive and is dropped. Flowring now does too.
+Of the first 12,000 datagrams, 14 differed: Linux keeps the length that an empty IPv6 fragment states, even if that is the datagram's first to arrive and is dropped. Flowring now does too, and none of 24,000 differs.
+
+Half of the simulator's seeds send about 500 datagrams each. Each of the mutations `fragment_*` fails a seed or a scenario.
+
+## Cost
+
+Instructions under callgrind, before and after this change alone. The machine was shared, which does not affect these counts.
+
+| | Before | After |
+|---|---|---|
+| Parsing an unfragmented UDP packet | 160 | 159 |
+| `service_card_benchmark --connections 20000 --packet-rate 1000000 --duration 1 --partitions 256`, whole run | 1,322 M | 1,314 M |
+| The client's tracker, for a datagram of two adjacent fragments | 4,580 | 2,350 |
+
+A spread datagram of n fragments takes n + 2 requests and n replicated results. A slow one at a single client takes n + 1 requests and no write.
 
 ## Wrong guesses
 
 - The simulator first reported duplicate records. Its check names a record by its zone, and the new workload had used one zone for several tuples.
+- *A withdrawal needs no write.* Two of the first 10,500 seeds disagreed. A client had left an isolated interface card and withdrawn its fragments. The partition then moved, and that card sent its old
+  attempts to the new owner, which lacked the fence, because fences travel ahead of writes. They spoiled the next datagram. A re-sent request now writes a tombstone, and its reply waits for the replica.
+- *The fragment timeout bounds a request's life.* It restarts at each owner. After three moves, a first fragment with its verdict was still held when its interface card had timed it out, and gave that verdict to the
+  next datagram (one seed). A datagram now takes no fragment once one of its requests is `max_hold_ms` old.
+- *A held fragment delays only itself.* A closing interface card waited `suspicion_timeout_ms` for one, while it rejected the other fragments and all other packets (one seed, 59 ms). It now ignores fragment requests.

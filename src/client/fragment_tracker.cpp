@@ -205,8 +205,11 @@ void FragmentTracker::handle_owner_reply(Entry& entry, std::uint32_t offset, Ver
 }
 
 void FragmentTracker::add_results(const Datagram& datagram, std::uint32_t offset, Verdict verdict) {
-  const std::span fragments(datagram.fragments.data(), datagram.fragments.size());
-  add_results(std::ranges::equal_range(fragments, offset, {}, &Fragment::offset), verdict);
+  const Fragment* first = datagram.fragments.data();
+  const auto [begin, end] = std::equal_range(
+      first, first + datagram.fragments.size(), Fragment{offset, 0},
+      [](const Fragment& left, const Fragment& right) { return left.offset < right.offset; });
+  add_results({begin, end}, verdict);
 }
 
 void FragmentTracker::add_results(std::span<const Fragment> fragments, Verdict verdict) {

@@ -68,6 +68,18 @@ void ClientSessions::start_closing() {
   }
 }
 
+bool ClientSessions::is_busy_beyond(std::size_t ignored_count) const {
+  std::size_t pending_count = 0;
+  for (const std::uint32_t session_index : busy_indexes_) {
+    const Session& session = sessions_[session_index];
+    pending_count += session.pending_count;
+    if (!session.verdicts.is_empty() || session.needs_view || session.needs_rejection) {
+      return true;
+    }
+  }
+  return pending_count > ignored_count;
+}
+
 void ClientSessions::close_session(NodeId client, std::uint32_t max_session_id) {
   const auto found = indexes_by_client_.find(client);
   if (found == indexes_by_client_.end() || sessions_[found->second].session_id > max_session_id) {

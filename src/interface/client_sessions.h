@@ -57,6 +57,8 @@ class ClientSessions final : public VerdictSink {
 
   /// Returns whether a session has pending packets or unsent output.
   bool is_busy() const { return !busy_indexes_.empty(); }
+  /// As is_busy(), but ignores `ignored_count` of the pending packets.
+  bool is_busy_beyond(std::size_t ignored_count) const;
 
   /// Handles a SilenceTimer tick: schedules keep-alives.
   void process_tick();

@@ -31,7 +31,8 @@ class InterfaceCard final : public StateMachine, private MemberAgent::Listener {
   /// Prepares a planned exit: from now on, clients keep their further packets as unsent.
   void start_closing() { sessions_.start_closing(); }
   /// Returns whether a client has a pending packet, or output that the sink has yet to take.
-  bool has_busy_session() const { return sessions_.is_busy(); }
+  /// Fragment requests do not count: they may wait for fragments that a closing card rejects.
+  bool has_busy_session() { return sessions_.is_busy_beyond(router_.count_fragment_requests()); }
 
   void handle_messages(std::span<const InboundMessage> messages, TimePoint now) override;
   void handle_peer_event(const PeerEvent& event, TimePoint now) override;

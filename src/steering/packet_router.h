@@ -36,6 +36,8 @@ class PacketRouter {
                VerdictSink& sessions);
 
   std::size_t get_pending_count() const { return context_.pool.get_used_count(); }
+  /// Scans all batches.
+  std::size_t count_fragment_requests() { return context_.pool.count_fragment_requests(); }
   void set_max_hold(Duration max_hold);
 
   /// Keeps `duration` from counting toward any packet's age. Except in add_fence(), each `now` is

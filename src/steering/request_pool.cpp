@@ -124,6 +124,19 @@ void RequestPool::flush_batch(PendingPacket packet) {
   return next_time;
 }
 
+std::size_t RequestPool::count_fragment_requests() {
+  std::size_t count = 0;
+  for (const RequestBatch& batch : get_batches()) {
+    for (std::uint64_t mask = batch.pending_mask & ~batch.decided_mask; mask != 0;
+         mask &= mask - 1) {
+      const auto* request =
+          reinterpret_cast<const ShortRequest*>(batch.get_packet_bytes(std::countr_zero(mask)));
+      count += request->get_kind() == PacketKind::kFragmentRequest ? 1 : 0;
+    }
+  }
+  return count;
+}
+
 void RequestPool::sort_by_arrival_time(std::span<PendingPacket> packets) const {
   // The batches of a backlog are not in the cache, so each is read once.
   std::vector<std::pair<TimePoint, PendingPacket>> entries(packets.size());

@@ -97,6 +97,9 @@ class RequestPool {
   }
   void sort_by_arrival_time(std::span<PendingPacket> packets) const;
 
+  /// Returns the number of undecided packets of the kind kFragmentRequest.
+  std::size_t count_fragment_requests();
+
   bool is_resent(PendingPacket packet) const { return get_request(packet).is_resent(); }
   void mark_resent(PendingPacket packet) { get_request(packet).mark_resent(); }
 

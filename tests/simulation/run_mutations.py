@@ -274,8 +274,11 @@ MUTATIONS = {
         "service/datapath/request_executor_fragments.cpp", "if (request.is_resent()) {",
         "if (false) {"),
     "fragment_output_commit": Edit(
-        "service/datapath/request_executor_fragments.cpp", "if (!output_commit_.defer_verdict(",
-        "if (true || !output_commit_.defer_verdict("),
+        "service/datapath/request_executor_fragments.cpp", "if (reply >= kDeferredReply ||",
+        "if (true ||"),
+    "fragment_fence": Edit(
+        "service/datapath/request_executor_fragments.cpp",
+        "write_fragment_tombstone(partition, request.id, nullptr, now);", ""),
     "fragment_second_attempt": Edit(
         "service/datapath/fragment_table.cpp", "may_be_known = is_resent ||", "may_be_known ="),
     "fragment_redirect": Edit(

@@ -10,10 +10,14 @@ void FragmentTable::add_request(const Key& key, const FragmentRequest& request,
                                 const RequestOrigin& origin, bool is_resent, TimePoint now) {
   if (request.type == FragmentRequest::Type::kWithdraw) {
     withdraw_part(key, request.part_id, now);
-    listener_.send_fragment_reply(origin.target, kWithdrawnReply);
+    listener_.send_fragment_reply(key, origin, kWithdrawnReply);
     return;
   }
-  const Fragment fragment{request, origin, is_resent};
+  // The margin covers the drift of the clocks.
+  const TimePoint deadline = now -
+                             std::chrono::milliseconds(to_tick_ms(now) - origin.submission_ms) +
+                             settings_.max_hold - settings_.max_hold / 32;
+  const Fragment fragment{request, origin, is_resent, deadline};
   const bool may_be_known = is_resent || request.type == FragmentRequest::Type::kPublish;
   if (!may_be_known || !replace_request(key, fragment, now)) {
     insert_fragment(key, fragment, now);
@@ -38,9 +42,10 @@ bool FragmentTable::replace_request(const Key& key, const Fragment& fragment, Ti
       continue;
     }
     if (!earlier->is_answered) {
-      listener_.send_fragment_reply(earlier->origin.target, kRedirectAppliedReply);
+      listener_.send_fragment_reply(key, earlier->origin, kRedirectAppliedReply);
     }
-    *earlier = {fragment.request, fragment.origin, fragment.is_resent, earlier->is_ignored};
+    *earlier = {fragment.request, fragment.origin, fragment.is_resent, fragment.deadline,
+                earlier->is_ignored};
     if (datagram.is_complete) {
       advance_datagram(position, now);
     }
@@ -59,7 +64,11 @@ FragmentTable::Position FragmentTable::find_or_add_datagram(const Key& key,
     if (!datagram.is_complete &&
         !listener_.distinguishes_paths(is_ipv6, datagram.fragments.front().origin.device_path_id,
                                        fragment.origin.device_path_id)) {
-      return position;
+      if (now < datagram.deadline) {
+        return position;
+      }
+      answer_fragments(position, make_verdict(Action::kTimeout, Reason::kUnavailable));
+      break;
     }
   }
   position =
@@ -78,11 +87,10 @@ void FragmentTable::insert_fragment(const Key& key, Fragment fragment, TimePoint
   // Two clients' first fragments may have different ports, which only those clients know.
   fragment.is_ignored = outcome == kIgnored || (outcome == kRepeated && header.extent.begin == 0);
   datagram.fragments.push_back(fragment);
+  datagram.deadline = std::min(datagram.deadline, fragment.deadline);
   ++incomplete_.fragment_count;
   if (outcome == kDiscarded) {
-    for (const Fragment& discarded : take_fragments(position)) {
-      listener_.send_fragment_reply(discarded.origin.target, kMalformedVerdict);
-    }
+    answer_fragments(position, kMalformedVerdict);
   } else if (outcome == kCompleted) {
     incomplete_.fragment_count -= datagram.fragments.size();
     complete_.fragment_count += datagram.fragments.size();
@@ -110,7 +118,7 @@ void FragmentTable::withdraw_part(const Key& key, std::uint64_t part_id, TimePoi
   // A fragment that was ignored can take the position of a withdrawn one.
   for (const Fragment& fragment : fragments) {
     if (is_withdrawn(fragment)) {
-      listener_.send_fragment_reply(fragment.origin.target, kWithdrawnReply);
+      listener_.send_fragment_reply(key, fragment.origin, kWithdrawnReply);
     } else {
       insert_fragment(key, fragment, now);
     }
@@ -125,9 +133,9 @@ void FragmentTable::advance_datagram(Position position, TimePoint now) {
   });
   if (first.request.type == FragmentRequest::Type::kAdd) {
     if (!std::exchange(first.is_answered, true)) {
-      listener_.send_fragment_reply(first.origin.target, datagram.set.is_corrupt()
-                                                             ? kCorruptDatagramReply
-                                                             : kIntactDatagramReply);
+      listener_.send_fragment_reply(
+          key, first.origin,
+          datagram.set.is_corrupt() ? kCorruptDatagramReply : kIntactDatagramReply);
     }
     return;
   }
@@ -155,7 +163,15 @@ std::vector<FragmentTable::Fragment> FragmentTable::take_fragments(Position posi
   return fragments;
 }
 
+void FragmentTable::answer_fragments(Position position, Verdict reply) {
+  const Key key = position->first;
+  for (const Fragment& fragment : take_fragments(position)) {
+    listener_.send_fragment_reply(key, fragment.origin, reply);
+  }
+}
+
 std::size_t FragmentTable::abandon_datagram(Position position, Verdict verdict) {
+  const Key key = position->first;
   const bool is_complete = position->second.is_complete;
   const Verdict timeout =
       make_verdict(Action::kTimeout,
@@ -164,7 +180,7 @@ std::size_t FragmentTable::abandon_datagram(Position position, Verdict verdict) 
   for (const Fragment& fragment : take_fragments(position)) {
     // Rule 14: an earlier attempt may have completed its datagram at another owner.
     const bool may_have_acted = is_complete || fragment.is_resent;
-    listener_.send_fragment_reply(fragment.origin.target, may_have_acted ? timeout : verdict);
+    listener_.send_fragment_reply(key, fragment.origin, may_have_acted ? timeout : verdict);
     count += may_have_acted ? 0 : 1;
   }
   return count;
@@ -178,10 +194,8 @@ void FragmentTable::redirect_datagrams(PartitionRange range, const ClusterState&
       return fragment.origin.ring_version < state.get_assignment(position->first.partition).term;
     };
     if (std::ranges::any_of(position->second.fragments, is_outdated)) {
-      const Verdict reply = position->second.is_complete ? kRedirectAppliedReply : kRedirectReply;
-      for (const Fragment& fragment : take_fragments(position)) {
-        listener_.send_fragment_reply(fragment.origin.target, reply);
-      }
+      answer_fragments(position,
+                       position->second.is_complete ? kRedirectAppliedReply : kRedirectReply);
     }
   }
 }

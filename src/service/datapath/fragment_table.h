@@ -38,7 +38,8 @@ class FragmentTable {
 
   class Listener {
    public:
-    virtual void send_fragment_reply(const ReplyTarget& target, Verdict reply) = 0;
+    virtual void send_fragment_reply(const Key& key, const RequestOrigin& origin,
+                                     Verdict reply) = 0;
     /// Logs the results of one datagram (rule 18), and sends them once all are replicated. It is
     /// called only from add_request(), with that request's `key`.
     virtual void commit_fragment_results(const Key& key, std::span<const Reply> replies,
@@ -76,6 +77,8 @@ class FragmentTable {
     FragmentRequest request;
     RequestOrigin origin;
     bool is_resent;
+    /// Its client may have `timeout` from then on, and take the identifier for free.
+    TimePoint deadline;
     /// It is no part of the datagram, and is dropped when that ends.
     bool is_ignored = false;
     /// A first fragment whose client is deciding the datagram.
@@ -99,6 +102,8 @@ class FragmentTable {
     std::vector<Fragment> fragments{};
     /// When it entered its Queue.
     TimePoint start_time;
+    /// The earliest of its fragments. No further one joins it afterwards.
+    TimePoint deadline = TimePoint::max();
     std::list<Position>::iterator queue_position{};
     bool is_complete = false;
   };
@@ -115,6 +120,8 @@ class FragmentTable {
   void advance_datagram(Position position, TimePoint now);
   /// Erases the datagram, and returns its unanswered fragments.
   std::vector<Fragment> take_fragments(Position position);
+  /// Erases the datagram, and gives `reply` to its unanswered fragments.
+  void answer_fragments(Position position, Verdict reply);
   /// Ends a datagram without a decision. Returns the number of its fragments that got `verdict`.
   std::size_t abandon_datagram(Position position, Verdict verdict);
 

@@ -14,46 +14,56 @@ namespace flowring {
     return kMalformedVerdict;
   }
   Partition& partition = *staged.partition;
+  const FragmentTable::Key key{partition.get_id(), request.id};
   if (request.is_resent()) {
+    // Rule 15: a later owner must have the fence, or the earlier attempt could join a datagram
+    // there.
+    write_fragment_tombstone(partition, request.id, nullptr, now);
     if (const std::optional<Verdict> verdict =
             find_attempts(partition, request.id, origin, now).verdict) {
-      send_logged_result(partition, origin, *verdict);
+      send_fragment_reply(key, origin, *verdict);
       return kDeferredReply;
     }
   }
-  fragments_.add_request({partition.get_id(), request.id}, *fragment_request, origin,
-                         request.is_resent(), now);
+  fragments_.add_request(key, *fragment_request, origin, request.is_resent(), now);
   return kDeferredReply;
 }
 
-void RequestExecutor::send_logged_result(const Partition& partition, const RequestOrigin& origin,
-                                         Verdict verdict) {
-  if (!output_commit_.defer_verdict(partition, origin.target, origin.ring_version,
-                                    partition.get_last_write_number(), verdict)) {
-    replies_.add_deferred_reply(origin.target, verdict);
+/// Results and fences travel with writes. The tombstone is in the IPv4 table, whose entries need no
+/// KeyRemainder.
+void RequestExecutor::write_fragment_tombstone(Partition& partition, const FlowId& id,
+                                               const WriteResult* result, TimePoint now) {
+  if (!partition.get_remote_copies().empty()) {
+    replicator_.write_entry(partition, false, store_.find_slot(id, false), id, nullptr,
+                            PartitionStore::make_tombstone(), 0, now, result, false);
+  } else if (result != nullptr) {
+    store_.get_result_log().add_result(
+        partition.get_results(), {get_flow_tag(id), to_tick_ms(now), *result}, to_tick_ms(now));
   }
 }
 
-// A result travels with a write, here that of a tombstone. It is in the IPv4 table, whose entries
-// need no KeyRemainder. No verdict leaves before the last result is replicated, because the other
-// fragments of the datagram are not sent again.
+/// Any reply but a redirect waits for all writes of the partition (rule 5).
+void RequestExecutor::send_fragment_reply(const FragmentTable::Key& key,
+                                          const RequestOrigin& origin, Verdict reply) {
+  const Partition* partition = store_.find_partition(key.partition);
+  if (reply >= kDeferredReply || partition == nullptr ||
+      !output_commit_.defer_verdict(*partition, origin.target, origin.ring_version,
+                                    partition->get_last_write_number(), reply)) {
+    replies_.add_deferred_reply(origin.target, reply);
+  }
+}
+
+// No verdict leaves before the last result is replicated, because a fragment whose reply is lost is
+// sent again alone.
 void RequestExecutor::commit_fragment_results(const FragmentTable::Key& key,
                                               std::span<const FragmentTable::Reply> replies,
                                               TimePoint now) {
-  const FlowId& id = key.id;
-  Partition& partition = store_.get_live_partition(key.partition);
   for (const auto& [origin, verdict] : replies) {
     const WriteResult result{origin.packet_number, verdict};
-    if (partition.get_remote_copies().empty()) {
-      store_.get_result_log().add_result(
-          partition.get_results(), {get_flow_tag(id), to_tick_ms(now), result}, to_tick_ms(now));
-    } else {
-      replicator_.write_entry(partition, false, store_.find_slot(id, false), id, nullptr,
-                              PartitionStore::make_tombstone(), 0, now, &result, false);
-    }
+    write_fragment_tombstone(store_.get_live_partition(key.partition), key.id, &result, now);
   }
   for (const auto& [origin, verdict] : replies) {
-    send_logged_result(partition, origin, verdict);
+    send_fragment_reply(key, origin, verdict);
   }
 }
 

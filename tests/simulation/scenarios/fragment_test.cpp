@@ -36,21 +36,21 @@ class FragmentScenarioTest : public Scenario {
     return steps;
   }
 
-  void submit_fragment(std::uint32_t index) {
+  void submit_fragment(std::uint32_t index, std::uint32_t ingress_id) {
     simulation_.clients.submit_unrecorded_packet(
-        make_fragment(index), index == 0 ? kFirstIngress : kSecondIngress,
+        make_fragment(index), ingress_id,
         [this, index](Verdict verdict) { verdicts_.at(index) = verdict; });
   }
 
   /// Returns once the owner holds the last fragment.
   void share_last_fragment() {
-    submit_fragment(1);
+    submit_fragment(1, kSecondIngress);
     environment_.run_for(FragmentTracker::kHoldTime + 2ms);
     ASSERT_EQ(a_.get_card().get_statistics().gauges.at("held_fragment_count"), 1);
   }
 
   void submit_first_fragment() {
-    submit_fragment(0);
+    submit_fragment(0, kFirstIngress);
     environment_.run_for(FragmentTracker::kHoldTime + 3ms);
   }
 
@@ -95,6 +95,26 @@ TEST_F(FragmentScenarioTest, no_verdict_precedes_the_replica_s_copy_of_the_resul
   crash_and_repair(a_, c_);
   simulation_.wait_for_results();
   EXPECT_THAT(verdicts_, Each(Optional(kDropInvalid)));
+}
+
+TEST_F(FragmentScenarioTest, withdrawal_of_a_resent_request_waits_until_the_replica_has_the_fence) {
+  descriptor_.kind = PacketKind::kInvalid;
+  submit_first_fragment();
+  const auto stream_cut = cut_data(a_, b_);
+  cut_link(interface_, simulation_.clients.get_process(0));
+  submit_fragment(1, kFirstIngress);
+  environment_.run_for(3 * cluster_.config.settings.suspicion_timeout);
+  EXPECT_THAT(verdicts_, Each(Eq(std::nullopt)));
+  network_.remove_cut(stream_cut);
+  simulation_.wait_for_results();
+  EXPECT_THAT(verdicts_, Each(Optional(kDropInvalid)));
+}
+
+TEST_F(FragmentScenarioTest, closing_interface_card_does_not_wait_for_an_incomplete_datagram) {
+  share_last_fragment();
+  InterfaceCard& card = dynamic_cast<InterfaceProcess&>(second_interface_).get_card();
+  ASSERT_EQ(card.get_pending_count(), 1);
+  EXPECT_FALSE(card.has_busy_session());
 }
 
 TEST_F(FragmentScenarioTest, last_card_reassembles_a_datagram) {

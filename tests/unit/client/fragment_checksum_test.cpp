@@ -15,7 +15,6 @@ using testing::Each;
 using testing::ElementsAre;
 
 constexpr Verdict kAccepted = make_verdict(Action::kAccept, Reason::kNew);
-constexpr Verdict kDenied = make_verdict(Action::kDrop, Reason::kPolicy);
 constexpr std::uint8_t kSynFlag = 2;
 constexpr std::size_t kFragmentSize = 64;
 

@@ -84,8 +84,9 @@ class FragmentCluster final : private FragmentTable::Listener {
 
     void submit_fragment_request(const FragmentTracker::Origin& origin, const AnyPacketSteps& steps,
                                  std::uint64_t request_id) override {
-      cluster.requests_.push_back(
-          {&tracker, request_id, steps, static_cast<DevicePathId>(origin.device_path_index)});
+      cluster.requests_.push_back({&tracker, request_id, steps,
+                                   static_cast<DevicePathId>(origin.device_path_index),
+                                   cluster.now_});
       ++cluster.request_count;
     }
     void add_fragment_result(std::uint64_t packet_id, Verdict verdict) override {
@@ -101,6 +102,7 @@ class FragmentCluster final : private FragmentTable::Listener {
     std::uint64_t id;
     AnyPacketSteps steps;
     DevicePathId device_path_id;
+    TimePoint time;
   };
 
   void execute_request(const PendingRequest& pending) {
@@ -110,7 +112,8 @@ class FragmentCluster final : private FragmentTable::Listener {
       const RequestOrigin origin{.target = {.link = {}, .batch_id = next_batch_id_++},
                                  .arrival_time = now_,
                                  .device_path_id = pending.device_path_id,
-                                 .earlier_verdict = {}};
+                                 .earlier_verdict = {},
+                                 .submission_ms = to_tick_ms(pending.time)};
       held_requests_.emplace(origin.target.batch_id, pending);
       table.add_request({0, request.id}, decode_fragment_request(request).value(), origin, false,
                         now_);
@@ -128,16 +131,18 @@ class FragmentCluster final : private FragmentTable::Listener {
     pending.tracker->handle_verdict(pending.id, std::visit(decide_steps, pending.steps), now_);
   }
 
-  void send_fragment_reply(const ReplyTarget& target, Verdict reply) override {
+  void send_fragment_reply(const FragmentTable::Key& /*key*/, const RequestOrigin& origin,
+                           Verdict reply) override {
+    const ReplyTarget& target = origin.target;
     const PendingRequest request = held_requests_.at(target.batch_id);
     held_requests_.erase(target.batch_id);
     request.tracker->handle_verdict(request.id, reply, now_);
   }
-  void commit_fragment_results(const FragmentTable::Key& /*key*/,
+  void commit_fragment_results(const FragmentTable::Key& key,
                                std::span<const FragmentTable::Reply> replies,
                                TimePoint /*now*/) override {
     for (const auto& [origin, verdict] : replies) {
-      send_fragment_reply(origin.target, verdict);
+      send_fragment_reply(key, origin, verdict);
     }
   }
   bool distinguishes_paths(bool is_ipv6, DevicePathId left, DevicePathId right) const override {

@@ -166,6 +166,18 @@ TYPED_TEST(FragmentTrackerTest, reordered_fragment_joins_an_incomplete_older_dat
   }
 }
 
+TYPED_TEST(FragmentTrackerTest, request_that_may_have_timed_out_joins_no_later_datagram) {
+  this->cluster_.is_stalled = true;
+  this->submit_fragment(kFirst, make_verdict(Action::kTimeout, Reason::kUnavailable));
+  this->advance_time(this->cluster_.settings.max_hold - 100ms);
+  this->cluster_.is_stalled = false;
+  this->advance_time(100ms);
+  this->submit_fragment(kRemainder, kAccepted, 1);
+  this->advance_time(10ms);
+  this->submit_fragment(kFirst, kAccepted, 2);
+  this->expect_datagram_verdicts();
+}
+
 TYPED_TEST(FragmentTrackerTest, duplicate_gets_the_verdict_until_its_datagram_is_complete) {
   for (const std::size_t client_index : {0, 1}) {
     for (const FragmentExtent& extent : {kFirst, kMiddle, kFirst}) {
