@@ -48,7 +48,8 @@ A cheaper filter in the client would be as inexact as the sequencer.
 |---|---|
 | A backfill appended older results behind newer ones, and dated them by their arrival | It replaces the copy's results, and carries their ages. So a chain is in the order of the writes |
 | Expiry and policy sweeps delete without a result, so the record before them is not logged | The search stops there. A write that finds an expired record logs none as its predecessor |
-| Two of 22,000 seeds gave a wrong verdict, because the last reachable card logged results in a second place, without the refusal bit. Two of 6,100 seeds of a prototype had failed similarly | The bit is set only in `write_record()`, from one `RecentRefusals` that sees every counted reply |
+| Two of 22,000 seeds gave a wrong verdict, because the last reachable card logged results in a second place, without the refusal bit. Two of 6,100 seeds of a prototype had failed similarly | The bit is set only in `make_result()`, from one `RecentRefusals` that sees every counted reply |
+| Once the last reachable card made no writes, it logged no RST, but still advanced the numbers. One of 24,000 seeds then dropped a re-sent RST as stale, by a later segment of its ingress | That card logs the verdict or the refusal of an RST on its own copy. Refusing every RST would not help, since the second attempt would still be decided after that segment |
 | The first batch of a link is always late, which would set the bit after every failover | It has no deadline and nothing overtakes it, so it is redirected instead |
 | A late packet could be overtaken by a write whose reply a repair then discarded. Its next attempt was not marked as re-sent, and ran after that write. The sequencer had hidden this | The interface card marks it, or refuses it during a transfer (`LatePacketTest`) |
 | A client that does not poll can send the next write later than `max_hold_ms` after a refusal | A packet of that age uses only the next write's own record |
@@ -73,12 +74,12 @@ A cheaper filter in the client would be as inexact as the sequencer.
 The simulator checks the order of verdicts, and 40% of its seeds send longer bursts on one ingress per client. Two of 40,000 seeds then gave a saved packet `timeout` under a single failure, both through the refusal bit.
 
 - In one, an interface card had failed over 200 ms earlier. It counted the packets of the closed session as refused, although no later packet of theirs can run. It no longer does.
-- In the other, the table was full. That is the price of the bit. The checker now permits such a timeout if it saw a refusal on the wire shortly before, and the ingress has a later packet of the flow.
+- In the other, as in one seed of the prototype, the table was full. That is the price of the bit. The checker now permits such a timeout if it saw a refusal on the wire shortly before, and the ingress has a later packet of the flow.
 
 Under a flood the bit is always set. A failover then times out a read whose record another ingress closed or replaced just before the next write. A bit for each flow would avoid that, but costs a cache miss for each write, and a flood would fill its table.
 
 Small random samples detect neither the omission of the RST's write nor that of the reverse assignment, and the simulator's batches are too small to be coalesced. `ResentReadTest`, `ResentDatagramTest` and `RequestPoolTest` cover them.
-The first forms of two of those scenarios missed their mutations: one had no lease, so no packet took the steady path, and the other's last packet had the same verdict on a closed record.
+The first forms of three of those tests missed their mutations. One had no lease, so no packet took the steady path. One's last packet had the same verdict on a closed record. One's batches happened to fill a message exactly.
 
 ## Cost
 

@@ -64,6 +64,9 @@ MUTATIONS = {
     "ignored_reset_write": Edit(
         "service/datapath/request_executor.cpp",
         "log_ignored_reset(staged.request, staged.decision);", ""),
+    "reset_result_on_last_card": Edit(
+        "service/datapath/request_executor_last_card.cpp", "if (needs_result)",
+        "if (needs_result && false)"),
     "concurrent_writes": Edit(
         "service/datapath/request_executor_resend.cpp", "writes.size() > 1 ||", ""),
     "reverse_assignment": Edit("conntrack/resent_packet.h", "writes = writes.subspan(index);", ""),

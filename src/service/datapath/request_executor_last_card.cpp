@@ -19,24 +19,35 @@ bool is_closed(const RecordValue& value) {
 /// That rollback restarts every idle timer, and takes acknowledgement numbers for lower bounds, so
 /// packets may change those. See journal/no-write-without-a-replica.md.
 template <typename Address>
-[[gnu::noinline]] Verdict RequestExecutor::answer_without_replica(StagedRequest<Address>& staged) {
-  const Decision& decision = staged.decision;
+[[gnu::noinline]] Verdict RequestExecutor::answer_without_replica(StagedRequest<Address>& staged,
+                                                                  TimePoint now) {
+  Decision& decision = staged.decision;
   const PacketKind kind = staged.request.get_kind();
   Slot& slot = *staged.slot;
+  // Rule 18: later segments advance the numbers here too, so even a refused RST needs its result.
+  const bool needs_result =
+      decision.change == RecordChange::kWrite && depends_on_local_state(staged.request);
   const bool is_read = decision.change == RecordChange::kNone;
   if (kind == PacketKind::kDeleteRecord || kind == PacketKind::kLoadRecord ||
       is_closed(slot.value) || !(is_read || keeps_state(staged)) ||
       !replicator_.has_saved_state(*staged.partition, slot)) {
-    return make_refusal(staged.request, Reason::kUnavailable);
+    decision = {
+        {}, kNoRule, make_refusal(staged.request, Reason::kUnavailable), RecordChange::kNone};
   }
-  if (!is_read) {
+  if (needs_result) {
+    store_.get_result_log().add_result(
+        staged.partition->get_results(),
+        {get_flow_tag(staged.request.id), to_tick_ms(now), make_result(staged, now)},
+        to_tick_ms(now));
+  }
+  if (decision.change != RecordChange::kNone) {
     slot.value = decision.value;
   }
   policy_.count_rule_hits(decision.rule_index);
   return decision.verdict;
 }
 
-template Verdict RequestExecutor::answer_without_replica(StagedRequest<Ipv4Address>&);
-template Verdict RequestExecutor::answer_without_replica(StagedRequest<Ipv6Address>&);
+template Verdict RequestExecutor::answer_without_replica(StagedRequest<Ipv4Address>&, TimePoint);
+template Verdict RequestExecutor::answer_without_replica(StagedRequest<Ipv6Address>&, TimePoint);
 
 }  // namespace flowring

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "conntrack/resent_packet.h"
-#include "service/datapath/staged_request.h"
+#include "service/datapath/request_executor.h"
 
 namespace flowring {
 
@@ -33,9 +33,14 @@ bool keeps_state(const StagedRequest<Address>& staged) {
 
 /// Call before the write.
 template <typename Address>
-WriteResult make_result(const StagedRequest<Address>& staged, const TrackerRules& rules) {
-  return make_write_result(staged.origin.packet_number, staged.slot->value,
-                           get_record_path_id(staged), staged.decision, rules);
+WriteResult RequestExecutor::make_result(const StagedRequest<Address>& staged,
+                                         TimePoint now) const {
+  WriteResult result =
+      make_write_result(staged.origin.packet_number, staged.slot->value, get_record_path_id(staged),
+                        staged.decision, policy_.get_rules());
+  result.follows_refusal =
+      replies_.get_refusals().has_refusal_within(state_.get_settings().max_hold, now) ? 1 : 0;
+  return result;
 }
 
 }  // namespace flowring

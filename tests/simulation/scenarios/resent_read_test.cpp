@@ -60,6 +60,25 @@ TEST_F(ResentReadTest, ignored_reset_does_not_close_once_a_later_segment_has_mad
   EXPECT_EQ(decide_packet({PacketKind::kTcpRst, false, kAckNumbers[2]}), kDropInvalid);
 }
 
+// Seed 65010151. The later segment makes the RST stale.
+TEST_F(ResentReadTest, last_reachable_card_repeats_its_verdict_of_an_ignored_reset) {
+  open_connection();
+  commit_repair(b_, nullptr);
+  lose_verdicts();
+  const auto first = submit_packet({PacketKind::kTcpRst, false, kAckNumbers[0] + 500});
+  submit_packet({PacketKind::kData, true, kAckNumbers[1]});
+  EXPECT_EQ(wait_for_second_attempts(first), std::vector(2, kAcceptEstablished));
+}
+
+TEST_F(ResentReadTest, last_reachable_card_does_not_decide_a_reset_that_it_has_refused) {
+  open_connection();
+  commit_repair(b_, nullptr);
+  lose_verdicts();
+  const auto first = submit_packet({PacketKind::kTcpRstAtSegmentEnd, false, kAckNumbers[0]});
+  submit_packet({PacketKind::kData, true, kAckNumbers[1]});
+  EXPECT_EQ(wait_for_second_attempts(first), (std::vector{kTimeout, kAcceptEstablished}));
+}
+
 TEST_F(ResentReadTest, packets_without_a_record_keep_their_verdicts_through_a_policy_load) {
   simulation_.monitor.get_policy_timeline(flow_.port);
   lose_verdicts();
