@@ -119,9 +119,12 @@ class Deployment:
     # Runs the generator and the admin commands.
     client_host: Host
     network: Network | None
+    # Runs only the third controller and etcd member.
+    witness_host: Host | None = None
 
     def list_processes(self, role: str) -> list[Process]:
-        return [process for host in dict.fromkeys([*self.hosts, self.client_host])
+        hosts = dict.fromkeys([*self.hosts, self.client_host, self.witness_host])
+        return [process for host in hosts if host
                 for process in host.list_processes() if process.role == role]
 
     def get_process(self, role: str, member_id: int) -> Process:
@@ -152,6 +155,11 @@ class DeploymentPlan:
     store: str = "sqlite"
     transport: str = "auto"
     up_arguments: Sequence[str] = ()
+    # The host at index i is in the failure domain i modulo this count. Two domains with etcd get a
+    # witness host.
+    failure_domain_count: int = 0
+    # Between the second failure domain and all other hosts.
+    site_round_trip_s: float = 0
 
 
 def get_host_arguments(host: Host, service_count: int, interface_count: int) -> list[str]:
@@ -173,8 +181,13 @@ def start_hosts(deployment: Deployment, plan: DeploymentPlan) -> None:
     for index, host in enumerate(hosts):
         arguments[host] = get_host_arguments(
             host, *(len(range(index, count, len(hosts))) for count in card_counts))
+        if plan.failure_domain_count:
+            arguments[host].append(f"--failure-domain=domain{index % plan.failure_domain_count}")
+    if deployment.witness_host:
+        arguments[deployment.witness_host] = get_host_arguments(deployment.witness_host, 0, 0)
     if plan.store == "etcd":
-        up_arguments.append(f"--controller-peers={hosts[1].ip_address},{hosts[2].ip_address}")
+        last_peer = deployment.witness_host or hosts[2]
+        up_arguments.append(f"--controller-peers={hosts[1].ip_address},{last_peer.ip_address}")
     first_host.run_command(*up_arguments, *arguments.pop(first_host), "--no-wait",
                            f"--total-service-cards={plan.service_card_count}")
     join_arguments = ("join", first_host.ip_address, "--no-restart",
@@ -206,6 +219,12 @@ def start_deployment(executable: Path, directory: Path,
 
         hosts = [create_host(f"host{index + 1}") for index in range(plan.host_count or 1)]
         client_host = create_host("client") if len(hosts) > 1 else hosts[0]
-        deployment = Deployment(hosts, client_host, network)
+        has_witness = plan.failure_domain_count == 2 and plan.store == "etcd"
+        deployment = Deployment(hosts, client_host, network,
+                                create_host("witness") if has_witness else None)
+        if network and plan.site_round_trip_s:
+            remote_hosts = hosts[1::plan.failure_domain_count]
+            network.add_remote_site([host.ip_address for host in remote_hosts],
+                                    plan.site_round_trip_s)
         start_hosts(deployment, plan)
         yield deployment

@@ -99,6 +99,19 @@ def cut_link(deployment: Deployment, first: Victim, second: Victim,
         for inbound in get_matches(receiver, is_inbound=True)])
 
 
+def isolate_hosts(deployment: Deployment, hosts: Sequence[Host],
+                  peers: Sequence[Host] = ()) -> AbstractContextManager[None]:
+    """Cuts `hosts` from `peers`, by default from all others. They still reach each other."""
+
+    def format_set(members: Sequence[Host]) -> str:
+        return f"{{ {', '.join(host.ip_address for host in members)} }}"
+
+    inside = format_set(hosts)
+    outside = format_set(peers) if peers else f"!= {inside}"
+    return drop_packets(deployment, [f"ip saddr {inside} ip daddr {outside}",
+                                     f"ip saddr {outside} ip daddr {inside}"])
+
+
 PROCESS_FAULTS: dict[str, Fault] = {"crash": crash_processes, "pause": pause_processes}
 NETWORK_FAULTS: dict[str, Fault] = {
     "isolation": cut_network,

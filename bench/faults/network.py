@@ -2,6 +2,7 @@
 
 import json
 import re
+import subprocess
 import sys
 import time
 from collections.abc import Iterator, Mapping, Sequence
@@ -78,9 +79,7 @@ class Network:
         device = get_switch_port(ip_address)
         self._switch.configure("link add delayed up type veth peer undelayed",
                                "link set undelayed up")
-        process = self._switch.start(sys.executable, Path(__file__).with_name("delay_line.py"),
-                                     "delayed", device, delay_s)
-        assert process.stdout and process.stdout.readline()
+        process = self._start_delay_line("delayed", device, delay_s)
         self._switch.configure(f"link set {device} nomaster", "link set undelayed master br0")
         try:
             yield
@@ -88,6 +87,16 @@ class Network:
             self._switch.configure("link set undelayed nomaster", f"link set {device} master br0")
             process.kill()
             self._switch.configure("link delete delayed")
+
+    def add_remote_site(self, ip_addresses: Sequence[str], round_trip_s: float) -> None:
+        """Moves the hosts to a second bridge, which is `round_trip_s` from the first."""
+        self._switch.configure("link add br1 up type bridge")
+        for bridge in ("br0", "br1"):
+            self._switch.configure(f"link add {bridge}line up type veth peer {bridge}uplink",
+                                   f"link set {bridge}uplink master {bridge} up")
+        self._start_delay_line("br0line", "br1line", round_trip_s)
+        self._switch.configure(*(f"link set {get_switch_port(ip_address)} master br1"
+                                 for ip_address in ip_addresses))
 
     def measure_inbound_rate(self, ip_address: str, duration_s: float = 0.5) -> float:
         """Returns the bytes a second that the host receives."""
@@ -102,6 +111,13 @@ class Network:
 
     def count_dropped_packets(self) -> int:
         return sum(map(int, re.findall(r"packets (\d+)", self._run_nft("list table ip faults"))))
+
+    def _start_delay_line(self, first_device: str, second_device: str,
+                          delay_s: float) -> subprocess.Popen[str]:
+        process = self._switch.start(sys.executable, Path(__file__).with_name("delay_line.py"),
+                                     first_device, second_device, delay_s)
+        assert process.stdout and process.stdout.readline()
+        return process
 
     def _run_nft(self, command: str) -> str:
         return "".join(namespace.run("nft", command).stdout for namespace in self._namespaces)

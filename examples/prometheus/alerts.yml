@@ -82,6 +82,15 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "A failure of {{ $labels.host }} would leave one service card."}
 
+      - alert: FlowringDomainNotRedundant
+        expr: >
+          max by (job, kind, failure_domain) (flowring_health_problem{
+            kind=~"domain_too_large|single_card_outside_domain|controllers_in_one_domain|store_in_one_domain"})
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "A failure of {{ $labels.failure_domain }} would do harm: {{ $labels.kind }}."
+
       - alert: FlowringCardSlow
         expr: >
           max by (job, card, host) (

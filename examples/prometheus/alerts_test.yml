@@ -41,6 +41,8 @@ tests:
         values: _x11 1+0x20
       - series: flowring_health_problem{kind="single_card_outside_host",host="edge1"}
         values: _x11 1+0x20
+      - series: flowring_health_problem{kind="domain_too_large",failure_domain="rack1"}
+        values: _x11 1+0x20
       - series: flowring_health_problem{kind="card_slow",card="3",host="edge1"}
         values: _x11 1+0x20
       - series: flowring_health_problem{kind="table_nearly_full"}
@@ -103,6 +105,11 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, host: edge1}
             exp_annotations: {summary: "A failure of edge1 would leave one service card."}
+      - alertname: FlowringDomainNotRedundant
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: {severity: warning, kind: domain_too_large, failure_domain: rack1}
+            exp_annotations: {summary: "A failure of rack1 would do harm: domain_too_large."}
       - alertname: FlowringCardSlow
         eval_time: 25m
         exp_alerts:

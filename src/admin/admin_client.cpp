@@ -21,6 +21,7 @@ constexpr auto kCommandTimeout = 600s;
 /// How long a request is repeated while no controller leads.
 constexpr auto kElectionTimeout = 10s;
 constexpr auto kRetryInterval = 50ms;
+constexpr auto kWaitReportInterval = 5s;
 
 [[noreturn]] void throw_connection_error(const std::string& url, httplib::Error error) {
   if (error == httplib::Error::SSLServerVerification) {
@@ -225,9 +226,26 @@ bool AdminClient::has_other_leader(std::size_t index) {
   }
 }
 
+void AdminClient::report_wait(TimePoint start_time) {
+  if (Clock::now() < std::max(start_time, wait_report_time_) + kWaitReportInterval) return;
+  wait_report_time_ = Clock::now();
+  std::string reason;
+  try {
+    reason = call_controller(controllers_[preferred_index_], "/v1/status", {}, kQueryTimeout)
+                 .value("wait_reason", "");
+  } catch (const HttpError& error) {
+    reason = error.what();
+  }
+  if (reason.empty()) reason = "the cards have yet to confirm the change";
+  if (reason != std::exchange(reported_wait_reason_, reason)) {
+    fmt::print(stderr, "waiting: {}\n", reason);
+  }
+}
+
 json AdminClient::call_leader(const std::string& path, const std::optional<std::string>& body,
                               std::chrono::seconds timeout) {
-  const TimePoint deadline = Clock::now() + timeout + kElectionTimeout;
+  const TimePoint start_time = Clock::now();
+  const TimePoint deadline = start_time + timeout + kElectionTimeout;
   TimePoint election_deadline = Clock::now() + kElectionTimeout;
   std::string fencing_token;
   while (true) {
@@ -249,8 +267,10 @@ json AdminClient::call_leader(const std::string& path, const std::optional<std::
       }
       const std::size_t index = preferred_index_;
       return call_with_fencing_token(controllers_[index], path, body,
-                                     has_leader ? timeout : kElectionTimeout, fencing_token,
-                                     [&] { return has_other_leader(index); });
+                                     has_leader ? timeout : kElectionTimeout, fencing_token, [&] {
+                                       if (body) report_wait(start_time);
+                                       return has_other_leader(index);
+                                     });
     } catch (const HttpError& error) {
       const bool is_repeatable = error.get_status() == kHttpUnavailable ||
                                  (error.get_status() == kHttpTimeout && !has_leader);

@@ -29,7 +29,8 @@ class AdminClient {
   /// The client trusts only the certificate authority that follows from `key`.
   AdminClient(std::vector<NodeAddress> controllers, const ClusterKey& key);
 
-  // These find the leading controller, and repeat the request if the leader changes.
+  // These find the leading controller, and repeat the request if the leader changes. A long wait is
+  // explained on standard error.
   nlohmann::json get(const std::string& path);
   nlohmann::json post(const std::string& path, const nlohmann::json& body);
   nlohmann::json post_text(const std::string& path, const std::string& body);
@@ -49,6 +50,10 @@ class AdminClient {
   /// Throws if there is none.
   std::vector<nlohmann::json> post_to_all_controllers(const std::string& path,
                                                       const nlohmann::json& body) const;
+
+  /// Prints what a command that began at `start_time` waits for, if that has changed. Asks the
+  /// controller that was called last, at most every few seconds.
+  void report_wait(TimePoint start_time);
 
  private:
   /// Polls `should_abort`, if given, while it waits for the response.
@@ -73,6 +78,8 @@ class AdminClient {
   /// From the last controller that find_leader() reached.
   std::string store_problem_;
   std::string wait_reason_;
+  std::string reported_wait_reason_;
+  TimePoint wait_report_time_;
   std::string token_;
   std::shared_ptr<X509> authority_;
 };

@@ -7,6 +7,7 @@
 #include <nlohmann/json.hpp>
 
 #include "admin/http_error.h"
+#include "admin/monitoring/wait_reason.h"
 #include "admin/policy_routes.h"
 #include "admin/status_json.h"
 
@@ -88,7 +89,9 @@ json get_status(AdminBackend& backend, const HttpRequest& request) {
   const ClusterStatus status = run_admin_command(backend, request, GetStatusCommand{}).status;
   const auto bridges = backend.get_bridges().list_reports(Clock::now());
   json reply = status;
-  reply.update({{"bridges", bridges}, {"health", assess_health(status, bridges)}});
+  reply.update({{"bridges", bridges},
+                {"health", assess_health(status, bridges)},
+                {"wait_reason", describe_wait(status)}});
   return reply;
 }
 
@@ -155,15 +158,16 @@ json set_settings(AdminBackend& backend, const HttpRequest& request) {
   return read_settings(backend);
 }
 
-/// Returns a command that has the `ids` and the `host` of the request.
+/// Returns a command that has the `ids`, `host` and `failure_domain` of the request.
 template <typename Command>
 Command parse_card_selection(const HttpRequest& request) {
   const json body = parse_body(request);
   Command command;
   command.card_ids = parse_card_ids(body);
   command.host = body.value("host", "");
-  if (command.card_ids.empty() && command.host.empty()) {
-    throw std::invalid_argument("the request body must have ids or host");
+  command.failure_domain = body.value("failure_domain", "");
+  if (command.card_ids.empty() && command.host.empty() && command.failure_domain.empty()) {
+    throw std::invalid_argument("the request body must have ids or host or failure_domain");
   }
   return command;
 }
@@ -183,6 +187,12 @@ json resume_cards(AdminBackend& backend, const HttpRequest& request) {
 json set_weight(AdminBackend& backend, const HttpRequest& request) {
   const json body = parse_body(request);
   const SetWeightCommand command{parse_integer("id", body.at("id")), body.at("weight")};
+  return run_admin_command(backend, request, command).rebalance;
+}
+
+json set_failure_domain(AdminBackend& backend, const HttpRequest& request) {
+  const json body = parse_body(request);
+  const SetFailureDomainCommand command{body.at("host"), body.at("failure_domain")};
   return run_admin_command(backend, request, command).rebalance;
 }
 
@@ -304,6 +314,7 @@ void add_admin_routes(HttpRoutes& routes, AdminBackend& backend) {
   routes["POST /v1/cards/prepare-restart"] = make_handler(remove_cards<Mode::kRestart>);
   routes["POST /v1/cards/resume"] = make_handler(resume_cards);
   routes["POST /v1/cards/weight"] = make_handler(set_weight);
+  routes["POST /v1/cards/failure-domain"] = make_handler(set_failure_domain);
 }
 
 }  // namespace flowring

@@ -36,6 +36,7 @@ void to_json(json& output, const Member& member) {
   output = member.address;
   output.update({{"id", member.card_id},
                  {"pid", member.pid},
+                 {"failure_domain", member.get_failure_domain()},
                  {"role", to_string(member.role)},
                  {"reachable", member.is_reachable()},
                  {"dead", member.state == MemberState::kDead},
@@ -121,6 +122,7 @@ void to_json(json& output, const ClusterStatus& status) {
             {"moving_partition_count", status.moving_partition_count},
             {"rebalance_partition_count", status.rebalance_partition_count},
             {"same_host_partition_count", status.same_host_partition_count},
+            {"same_domain_partition_count", status.same_domain_partition_count},
             {"unix_time_ms", status.unix_time_ms},
             {"events", status.events},
             {"service_cards", status.service_cards},

@@ -21,10 +21,11 @@ struct CardArguments {
 using CardOperation = json (*)(const ClusterDirectory&, const CardArguments&);
 
 const CardSelection& get_selection(const CardArguments& arguments) {
-  if (arguments.selection.ids.empty() && arguments.selection.host.empty()) {
-    throw CLI::RequiredError("A card id or --host");
+  const CardSelection& selection = arguments.selection;
+  if (selection.ids.empty() && selection.host.empty() && selection.failure_domain.empty()) {
+    throw CLI::RequiredError("A card id, --failure-domain or --host");
   }
-  return arguments.selection;
+  return selection;
 }
 
 json run_add(const ClusterDirectory& directory, const CardArguments& arguments) {
@@ -56,6 +57,10 @@ json run_set_weight(const ClusterDirectory& directory, const CardArguments& argu
   return result;
 }
 
+json run_set_failure_domain(const ClusterDirectory& directory, const CardArguments& arguments) {
+  return set_failure_domain(directory, arguments.selection.failure_domain);
+}
+
 void print_result(json result, bool prints_json) {
   const auto ids = result.at("ids").get<std::vector<CardId>>();
   if (prints_json) {
@@ -72,6 +77,7 @@ void print_result(json result, bool prints_json) {
 void add_selection_options(CLI::App* command, CardSelection& selection) {
   command->add_option("id", selection.ids, "Card ids");
   command->add_option("--host", selection.host, "Every card of this host");
+  command->add_option("--failure-domain", selection.failure_domain, "Every card of this domain");
 }
 
 }  // namespace
@@ -116,6 +122,11 @@ void register_card_command(CLI::App& app, GlobalOptions& options) {
   set_weight->add_option("weight", arguments->weight, "Its relative share")
       ->required()
       ->check(weight_range);
+
+  add_operation("set-failure-domain", "Move this host to a failure domain", run_set_failure_domain)
+      ->add_option("name", arguments->selection.failure_domain, "Such as a rack or a site")
+      ->required()
+      ->each(check_failure_domain);
 }
 
 }  // namespace flowring

@@ -45,8 +45,7 @@ struct UpArguments {
 
 void add_identity_options(CLI::App& command, HostOptions& options) {
   command.add_option("--address", options.address, "The IP address or DNS name to listen on");
-  command.add_option("--host", options.host,
-                     "The name of this failure domain (default: the host name)");
+  command.add_option("--host", options.host, "The name of this host (default: the machine's)");
   command
       .add_option("--port", options.port,
                   "The first port to use (default: 7400, or random on loopback)")
@@ -77,6 +76,10 @@ void add_host_options(CLI::App& command, HostOptions& options) {
   command.add_option("--transport", options.transport, "auto uses shared memory within a host")
       ->check(CLI::IsMember({"auto", "udp"}));
   add_identity_options(command, options);
+  command
+      .add_option("--failure-domain", options.failure_domain,
+                  "This host's rack or site (default: its earlier one, or the host itself)")
+      ->each(check_failure_domain);
   command.add_option("--mtu", options.mtu, "The size of the largest IP packet to send")
       ->check(CLI::Range(kMinMtu, kMaxMtu));
   command

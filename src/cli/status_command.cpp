@@ -29,6 +29,7 @@ Row format_member(const json& member) {
   if (is_embedded_card(member.at("id"))) row[1] += " (embedded)";
   row.push_back(fmt::format("{:.1f}", member.at("busy_seconds").get<double>()));
   row.push_back(std::to_string(member.at("resident_bytes").get<std::uint64_t>() >> 20U));
+  row.push_back(format_field(member, "failure_domain"));
   return row;
 }
 
@@ -105,7 +106,7 @@ void print_status(const json& status) {
   const int uncounted_count = status.value("uncounted_partition_count", 0);
   fmt::print(
       "ring version: {}{}\nconnections: {}{}\n"
-      "partitions: {} degraded, {} lost, {} moving{}, {} on one host\n",
+      "partitions: {} degraded, {} lost, {} moving{}, {} on one host, {} in one failure domain\n",
       format_field(status, "ring_version"),
       status.value("rebalancing", false) ? " (rebalancing)" : "",
       format_field(status, "connection_count"),
@@ -116,9 +117,10 @@ void print_status(const json& status) {
       format_field(status, "degraded_partition_count"),
       format_field(status, "lost_partition_count"), format_field(status, "moving_partition_count"),
       total_count == 0 ? "" : fmt::format(" of {}", total_count),
-      format_field(status, "same_host_partition_count"));
+      format_field(status, "same_host_partition_count"),
+      format_field(status, "same_domain_partition_count"));
   std::vector<Row> rows = {{"ID", "ROLE", "STATE", "HOST", "PID", "OWNED", "REPLICAS", "PACKETS",
-                            "BUSY_S", "MEMORY_MIB"}};
+                            "BUSY_S", "MEMORY_MIB", "DOMAIN"}};
   for (const char* list_name : kMemberLists) {
     for (const json& member : status.value(list_name, json::array())) {
       rows.push_back(format_member(member));

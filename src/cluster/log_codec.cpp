@@ -12,8 +12,8 @@ namespace flowring {
 namespace {
 
 bool is_token_before(const Token& left, const Token& right) {
-  return std::tie(left.position, left.card_id, left.allows_same_host_replica) <
-         std::tie(right.position, right.card_id, right.allows_same_host_replica);
+  return std::tie(left.position, left.card_id, left.allows_same_domain_replica) <
+         std::tie(right.position, right.card_id, right.allows_same_domain_replica);
 }
 
 std::vector<Token> subtract_tokens(std::span<const Token> left, std::span<const Token> right) {
@@ -70,6 +70,7 @@ proto::Member encode_member(const Member& member) {
   message.set_is_drained_by_operator(member.is_drained_by_operator);
   message.set_replaces_lost_card(member.replaces_lost_card);
   message.set_suspicion_cause(static_cast<std::uint32_t>(member.suspicion_cause));
+  message.set_failure_domain(member.failure_domain);
   return message;
 }
 
@@ -84,6 +85,9 @@ Member decode_member(const proto::Member& message) {
       "suspicion_cause");
   try {
     check_weight(message.weight());
+    if (!message.failure_domain().empty()) {
+      check_failure_domain(message.failure_domain());
+    }
   } catch (const std::invalid_argument& error) {
     throw LogError(error.what());
   }
@@ -103,6 +107,7 @@ Member decode_member(const proto::Member& message) {
       .is_drained_by_operator = message.is_drained_by_operator(),
       .replaces_lost_card = message.replaces_lost_card(),
       .suspicion_cause = static_cast<SuspicionCause>(message.suspicion_cause()),
+      .failure_domain = message.failure_domain(),
   };
 }
 
@@ -287,7 +292,7 @@ proto::RingChange encode_ring_change(std::span<const Token> old_tokens,
   for (const Token& token : subtract_tokens(new_tokens, old_tokens)) {
     message.add_positions(token.position);
     message.add_card_ids(token.card_id);
-    message.add_allows_same_host_replica(token.allows_same_host_replica);
+    message.add_allows_same_domain_replica(token.allows_same_domain_replica);
   }
   return message;
 }
@@ -296,7 +301,7 @@ std::vector<Token> decode_ring_change(const proto::RingChange& message,
                                       std::span<const Token> old_tokens) {
   const int added_count = message.positions_size();
   check_log_field(message.card_ids_size() == added_count &&
-                      message.allows_same_host_replica_size() == added_count,
+                      message.allows_same_domain_replica_size() == added_count,
                   "token count");
   std::vector<Token> tokens;
   tokens.reserve(old_tokens.size() + added_count);
@@ -312,7 +317,7 @@ std::vector<Token> decode_ring_change(const proto::RingChange& message,
     check_log_field(index == 0 || message.positions(index - 1) < message.positions(index),
                     "token order");
     tokens.push_back({message.positions(index), message.card_ids(index),
-                      message.allows_same_host_replica(index)});
+                      message.allows_same_domain_replica(index)});
   }
   std::inplace_merge(tokens.begin(), tokens.end() - added_count, tokens.end(), is_token_before);
   return tokens;

@@ -1,10 +1,11 @@
 #include "cluster/member.h"
 
 #include <algorithm>
+#include <cctype>
 #include <cmath>
 #include <stdexcept>
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 namespace flowring {
 
@@ -21,6 +22,34 @@ void check_weight(double weight) {
     throw std::invalid_argument(
         fmt::format("weight={} must be from {} to {}", weight, kMinWeight, kMaxWeight));
   }
+}
+
+void check_failure_domain(std::string_view name) {
+  constexpr std::size_t kMaxLength = 64;  // That of a Linux host name.
+  const auto is_alphanumeric = [](unsigned char character) { return std::isalnum(character) != 0; };
+  const auto is_valid = [&](char character) {
+    return is_alphanumeric(character) || character == '.' || character == '_' || character == '-';
+  };
+  if (name.empty() || name.size() > kMaxLength || !is_alphanumeric(name.front()) ||
+      !std::ranges::all_of(name, is_valid)) {
+    throw std::invalid_argument(
+        fmt::format("failure_domain={:?} must be 1 to {} ASCII letters, digits, '.', '_' or '-', "
+                    "and start with a letter or digit",
+                    name.substr(0, 2 * kMaxLength), kMaxLength));
+  }
+}
+
+Separation get_separation(const Member& first, const Member& second) {
+  if (first.address.host == second.address.host) {
+    return Separation::kSameHost;
+  }
+  return first.get_failure_domain() == second.get_failure_domain() ? Separation::kOtherHost
+                                                                   : Separation::kOtherDomain;
+}
+
+const std::string& get_side_name(const Member& member, const Member& peer) {
+  return get_separation(member, peer) == Separation::kOtherDomain ? member.get_failure_domain()
+                                                                  : member.address.host;
 }
 
 std::string_view to_string(MemberRole role) {

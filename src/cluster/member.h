@@ -62,7 +62,12 @@ struct Member {
   /// It has replaced an incarnation whose exit no process saw, as after the loss of its host.
   bool replaces_lost_card = false;
   SuspicionCause suspicion_cause = SuspicionCause::kUnspecified;
+  /// Empty if the host is its own failure domain. The log keeps it equal for a host's members.
+  std::string failure_domain = {};
 
+  const std::string& get_failure_domain() const {
+    return failure_domain.empty() ? address.host : failure_domain;
+  }
   /// An interface card inside a client.
   bool is_embedded() const { return is_embedded_card(card_id); }
   /// Neither dead nor suspected.
@@ -80,6 +85,15 @@ std::size_t count_reachable_service_cards(std::span<const Member> members);
 
 /// Throws std::invalid_argument unless `weight` is in the supported range.
 void check_weight(double weight);
+
+/// Throws std::invalid_argument unless `name` is a valid name of a failure domain.
+void check_failure_domain(std::string_view name);
+
+Separation get_separation(const Member& first, const Member& second);
+
+/// Returns the largest part of the cluster that has `member` and lacks `peer`: its failure domain,
+/// or its host if they share the domain.
+const std::string& get_side_name(const Member& member, const Member& peer);
 
 /// Returns "service card", "interface card" or "controller".
 std::string_view to_string(MemberRole role);

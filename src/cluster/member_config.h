@@ -19,6 +19,8 @@ struct MemberConfig {
   std::uint32_t pid = 0;
   double weight = 1;
   std::uint64_t record_limit = 0;
+  /// Empty keeps the failure domain that the cluster knows for this host.
+  std::string failure_domain = {};
   /// A controller's list may include its own address.
   std::vector<NodeAddress> controller_addresses;
   /// Optional. Sets `busy_seconds`, and, if `is_detailed`, `cpu_seconds` and `resident_bytes`.
@@ -35,8 +37,10 @@ struct MemberConfig {
 
 /// Returns the active member that `config` describes.
 inline Member make_member(const MemberConfig& config) {
-  return {config.node_id, config.card_id, config.role,        config.address,
-          config.pid,     config.weight,  config.record_limit};
+  Member member{config.node_id, config.card_id, config.role,        config.address,
+                config.pid,     config.weight,  config.record_limit};
+  member.failure_domain = config.failure_domain;
+  return member;
 }
 
 }  // namespace flowring

@@ -18,6 +18,7 @@
 #include "controller/log/election.h"
 #include "controller/log/id_reservations.h"
 #include "controller/membership/embedded_membership.h"
+#include "controller/membership/failure_domains.h"
 
 namespace flowring {
 namespace {
@@ -419,8 +420,13 @@ class Controller::Implementation {
       return;
     }
     Member member = make_member(config_.member);
-    member.joined_version = self != nullptr ? self->joined_version : 0;
-    builder.update_member(std::move(member));
+    if (self != nullptr) {
+      member.joined_version = self->joined_version;
+      member.failure_domain = self->failure_domain;
+    }
+    for (Member& update : list_join_updates(std::move(member), builder.get_members())) {
+      builder.update_member(std::move(update));
+    }
   }
 
   void add_pickup_end(EntryBuilder& builder, TimePoint now) {

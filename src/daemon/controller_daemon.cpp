@@ -211,6 +211,7 @@ class ControllerDaemon final : public AdminBackend, private Controller::Listener
   void handle_admin_result(AdminResult result) override {
     if (auto command = pending_commands_.extract(result.id)) {
       result.status.store_member_problems = store_.list_member_problems();
+      result.status.store_endpoints = config_.controller.etcd_endpoints;
       command.mapped().set_value(std::move(result));
     }
   }

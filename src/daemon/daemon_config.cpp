@@ -69,6 +69,7 @@ void visit_config(Table& table, DaemonConfig& config) {
   for (const char* key : {"id", "key_file", "controllers"}) table.require_key(key);
   table.visit_value("id", config.id, 1, kMaxCardId);
   visit_address(table, config.address, config.role == MemberRole::kController ? 1 : 0);
+  table.visit_value("failure_domain", config.failure_domain);
   table.visit_value("key_file", config.key_file);
   table.visit_value("transport", config.transport, Choices{"auto", "udp"});
   table.visit_value("mtu", config.mtu, kMinMtu, kMaxMtu);
@@ -147,6 +148,11 @@ DaemonConfig parse_daemon_config(std::string_view text, const std::string& sourc
   if (!config.shared_cpus.empty() && (config.cpus.size() != 1 || config.cpu_load_file.empty())) {
     throw std::runtime_error(source_name +
                              ": shared_cpus requires cpu_load_file and exactly one CPU in cpus");
+  }
+  try {
+    if (!config.failure_domain.empty()) check_failure_domain(config.failure_domain);
+  } catch (const std::invalid_argument& error) {
+    throw std::runtime_error(fmt::format("{}: {}", source_name, error.what()));
   }
   if (config.address.host.empty()) config.address.host = get_host_name();
   return config;

@@ -44,6 +44,8 @@ struct DaemonConfig {
   MemberRole role = MemberRole::kServiceCard;
   CardId id = 0;
   NodeAddress address{.host = {}, .ip_address = "127.0.0.1"};
+  /// See MemberConfig.
+  std::string failure_domain;
   std::string key_file;
   std::string transport = "auto";
   std::uint32_t mtu = 1500;

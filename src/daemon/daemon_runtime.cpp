@@ -74,6 +74,7 @@ MemberConfig DaemonRuntime::make_member_config() {
   member.role = config_.role;
   member.address = transport_.get_address();
   member.pid = static_cast<std::uint32_t>(::getpid());
+  member.failure_domain = config_.failure_domain;
   member.weight = config_.weight;
   member.record_limit = config_.role == MemberRole::kServiceCard ? config_.record_limit : 0;
   member.controller_addresses = config_.controllers;

@@ -10,14 +10,15 @@ ArcList::ArcList(const CardSet& cards, std::span<const Token> tokens, std::uint3
     : cards_(cards), model_(model), card_arcs_(cards.size()) {
   link_arcs(tokens, partition_count);
   assign_ownerless_arcs();
-  // Where the flag has no effect yet, set it, so that a single move can create a same-host replica.
-  // In a ring of one host, the first token of another would otherwise become every arc's replica.
-  const bool has_one_host = std::ranges::all_of(
-      arcs_, [&](const Arc& arc) { return cards_.is_same_host(arc.card, arcs_.front().card); });
+  // Where the flag has no effect yet, set it, so that a single move can create a same-domain
+  // replica. In a ring of one domain, the first token of another would otherwise become every arc's
+  // replica.
+  const bool is_one_domain = std::ranges::all_of(
+      arcs_, [&](const Arc& arc) { return cards_.is_same_domain(arc.card, arcs_.front().card); });
   for (Arc& arc : arcs_) {
-    arc.allows_same_host_replica |=
-        cards_[arc.card].is_on_dominant_host &&
-        (has_one_host || !cards_.is_same_host(arc.card, arcs_[arc.next].card));
+    arc.allows_same_domain_replica |=
+        cards_[arc.card].is_in_dominant_domain &&
+        (is_one_domain || !cards_.is_same_domain(arc.card, arcs_[arc.next].card));
   }
   for (int pass = 0; pass < 2; ++pass) {
     for (ArcIndex index = size(); index-- > 0;) {
@@ -26,7 +27,7 @@ ArcList::ArcList(const CardSet& cards, std::span<const Token> tokens, std::uint3
   }
   for (ArcIndex index = 0; index < size(); ++index) {
     Arc& arc = arcs_[index];
-    // A removed card's host is unknown, so it is assumed to be the replica of the arc before it.
+    // A removed card's domain is unknown, so it is assumed to be the replica of the arc before it.
     if (arcs_[arc.next].original_holders.owner != kNoCardIndex) {
       arc.original_holders.replica = arc.get_holders().replica;
     }
@@ -48,9 +49,9 @@ void ArcList::link_arcs(std::span<const Token> tokens, std::uint32_t partition_c
                        .next = size() + 1,
                        .card = card,
                        .original_holders = {.owner = card},
-                       .allows_same_host_replica = token.allows_same_host_replica &&
-                                                   card != kNoCardIndex &&
-                                                   cards_[card].is_on_dominant_host});
+                       .allows_same_domain_replica = token.allows_same_domain_replica &&
+                                                     card != kNoCardIndex &&
+                                                     cards_[card].is_in_dominant_domain});
     }
     begin = end;
   };
@@ -67,7 +68,7 @@ void ArcList::assign_ownerless_arcs() {
   for (Arc& arc : arcs_) {
     if (arc.card == kNoCardIndex) {
       arc.card = arcs_[arc.next].card;
-      arc.allows_same_host_replica = arcs_[arc.next].allows_same_host_replica;
+      arc.allows_same_domain_replica = arcs_[arc.next].allows_same_domain_replica;
     }
   }
 }
@@ -122,7 +123,7 @@ double ArcList::edit_arcs(const Move& move) {
     split_arc(moved_index, move.range.end);
   }
   arcs_[moved_index].card = move.card;
-  arcs_[moved_index].allows_same_host_replica = move.allows_same_host_replica;
+  arcs_[moved_index].allows_same_domain_replica = move.allows_same_domain_replica;
 
   ArcIndex index = arcs_[original.next].previous;
   for (; index != original.previous; index = arcs_[index].previous) {
@@ -158,7 +159,7 @@ Arc ArcList::derive_arc(Arc arc) const {
   const Arc& next = arcs_[arc.next];
   arc.successors = derive_successors(cards_, arc.card, next.card, next.successors);
   arc.has_token =
-      next.card != arc.card || next.allows_same_host_replica != arc.allows_same_host_replica;
+      next.card != arc.card || next.allows_same_domain_replica != arc.allows_same_domain_replica;
   return arc;
 }
 
@@ -173,7 +174,7 @@ std::vector<Token> ArcList::build_tokens() const {
   for (ArcIndex step = 0, index = 0; step < size(); ++step, index = arcs_[index].next) {
     const Arc& arc = arcs_[index];
     if (arc.has_token) {
-      tokens.push_back({arc.range.end - 1, cards_[arc.card].id, arc.allows_same_host_replica});
+      tokens.push_back({arc.range.end - 1, cards_[arc.card].id, arc.allows_same_domain_replica});
     }
   }
   return tokens;

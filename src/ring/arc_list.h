@@ -21,11 +21,11 @@ struct Arc {
   CardIndex card = kNoCardIndex;
   Successors successors = {};
   Holders original_holders = {};
-  bool allows_same_host_replica = false;
+  bool allows_same_domain_replica = false;
   bool has_token = false;
 
   double get_load() const { return range.end - range.begin; }
-  Holders get_holders() const { return {card, successors.get_replica(allows_same_host_replica)}; }
+  Holders get_holders() const { return {card, successors.get_replica(allows_same_domain_replica)}; }
 };
 
 /// Gives `range`, a non-empty part of one arc, to `card`. This one operation shifts, inserts,
@@ -34,7 +34,7 @@ struct Move {
   ArcIndex arc_index = 0;
   PartitionRange range;
   CardIndex card = kNoCardIndex;
-  bool allows_same_host_replica = false;
+  bool allows_same_domain_replica = false;
 };
 
 /// A ring under modification: a circular list of arcs that keeps a LoadModel up to date. Arcs are

@@ -32,8 +32,8 @@ std::vector<CardIndex> order_tokens(const CardSet& cards,
     const auto successor_counts =
         std::span(pair_counts).subspan(std::size_t{previous} * cards.size());
     const auto rank_card = [&](CardIndex card) {
-      return std::tuple(card == previous, cards.is_same_host(card, previous),
-                        !cards[card].is_on_dominant_host, successor_counts[card]);
+      return std::tuple(card == previous, cards.is_same_domain(card, previous),
+                        !cards[card].is_in_dominant_domain, successor_counts[card]);
     };
     const std::size_t remaining_count = order.size() - index;
     std::size_t best = index + sampler.draw_index(remaining_count);
@@ -89,7 +89,7 @@ std::vector<Token> build_initial_tokens(const CardSet& cards,
     exact_end += cards[card].owned_share * partition_count / ordered_counts[card];
     end = std::clamp(static_cast<PartitionId>(std::lround(exact_end)), end + 1,
                      partition_count - later_token_count);
-    tokens.push_back({end - 1, cards[card].id, cards[card].is_on_dominant_host});
+    tokens.push_back({end - 1, cards[card].id, cards[card].is_in_dominant_domain});
   }
   return tokens;
 }

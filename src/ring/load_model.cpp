@@ -10,9 +10,9 @@ namespace {
 constexpr double kOwnerMovePenalty = 0.02;
 /// Per unit of load whose replica is on a card that had no copy.
 constexpr double kReplicaMovePenalty = 0.004;
-/// Per unit of load with no copy on the dominant host. Each such unit forces another to have both
+/// Per unit of load with no copy on the dominant domain. Each such unit forces another to have both
 /// copies there.
-constexpr double kMinorHostPairPenalty = 0.15;
+constexpr double kMinorDomainPairPenalty = 0.15;
 /// Relative to an equal relative error in owned load.
 constexpr double kTokenPenaltyFactor = 0.02;
 constexpr double kPairPenaltyFactor = 2;
@@ -22,7 +22,7 @@ constexpr double kPairPenaltyFactor = 2;
 constexpr double kMinFailoverSlack = 0.05;
 constexpr double kMaxFailoverSlack = 0.10;
 constexpr double kFailoverSlackPerShare = 0.4;
-/// The slack where host separation leaves so few replica cards that it forces a larger rise.
+/// The slack where domain separation leaves so few replica cards that it forces a larger rise.
 constexpr double kForcedFailoverSlack = -0.01;
 /// A pair this far above its limit, relative to the replica's target, is searched for a repair.
 constexpr double kPairTolerance = 0.035;
@@ -75,7 +75,7 @@ LoadModel::LoadModel(const CardSet& cards, std::span<const std::uint32_t> token_
     pair_limits_[card] =
         total_load * std::max((1 + slack) / other_share - 1,
                               share.owned_share / successor_share + kForcedFailoverSlack);
-    has_dominant_host_ = has_dominant_host_ || share.is_on_dominant_host;
+    has_dominant_domain_ = has_dominant_domain_ || share.is_in_dominant_domain;
   }
 }
 
@@ -103,9 +103,9 @@ double LoadModel::account_arc(const ArcLoad& arc, double sign) {
       penalty_change += kReplicaMovePenalty * load;
     }
   }
-  if (has_dominant_host_ && !cards_[owner].is_on_dominant_host &&
-      !cards_[replica].is_on_dominant_host) {
-    penalty_change += kMinorHostPairPenalty * load;
+  if (has_dominant_domain_ && !cards_[owner].is_in_dominant_domain &&
+      !cards_[replica].is_in_dominant_domain) {
+    penalty_change += kMinorDomainPairPenalty * load;
   }
   return penalty_change;
 }

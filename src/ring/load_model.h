@@ -104,7 +104,7 @@ class LoadModel {
   double total_load_;
   double moved_load_ = 0;
   PenaltyScales scales_;
-  bool has_dominant_host_ = false;
+  bool has_dominant_domain_ = false;
   std::vector<CardLoad> loads_;
   /// By owner: the load that it may replicate on one card, per unit of that card's owned share.
   std::vector<double> pair_limits_;

@@ -17,17 +17,19 @@ namespace {
 using ring_internal::append_run;
 using ring_internal::CardIndex;
 using ring_internal::CardSet;
+using ring_internal::has_one_domain;
 using ring_internal::kNoCardIndex;
 using ring_internal::Successors;
 
 /// A card takes the copies of down cards until it holds this multiple of its new fair share,
-/// or more if host separation raises its CardShare::held_share.
+/// or more if domain separation raises its CardShare::held_share.
 constexpr double kSubstituteLoadLimit = 1.10;
 
 /// How many tokens clockwise are searched for a substitute before the least loaded card is used.
 constexpr std::size_t kSubstituteSearchLength = 32;
 
-/// Returns `cards` plus the cards that only `tokens` name, on a host of their own.
+/// Returns `cards` plus the cards that only `tokens` name, on a host of their own. That host adds
+/// no second failure domain, which would change the replica rule for all other cards.
 std::vector<RingCard> add_token_cards(std::span<const RingCard> cards,
                                       std::span<const Token> tokens) {
   const CardSet known_cards(cards);
@@ -40,8 +42,12 @@ std::vector<RingCard> add_token_cards(std::span<const RingCard> cards,
   std::sort(unknown_ids.begin(), unknown_ids.end());
   unknown_ids.erase(std::unique(unknown_ids.begin(), unknown_ids.end()), unknown_ids.end());
   std::vector<RingCard> all_cards(cards.begin(), cards.end());
+  RingCard unknown_card{.host = "(unknown host)"};
+  if (known_cards.get_host_count() > 1 && has_one_domain(cards)) {
+    unknown_card.failure_domain = cards.front().failure_domain;
+  }
   for (const CardId id : unknown_ids) {
-    all_cards.push_back({.id = id, .host = "(unknown host)"});
+    all_cards.emplace_back(unknown_card).id = id;
   }
   return all_cards;
 }
@@ -73,7 +79,7 @@ std::vector<PlacementRun> place_arcs(const CardSet& cards, std::span<const Token
     if (step >= tokens.size()) {
       continue;
     }
-    const CardIndex replica = successors.get_replica(token.allows_same_host_replica);
+    const CardIndex replica = successors.get_replica(token.allows_same_domain_replica);
     arcs[step] = {token.card_id, replica == kNoCardIndex ? kNoCard : cards[replica].id};
   }
   std::vector<PlacementRun> runs;
@@ -103,7 +109,7 @@ class SubstituteSelector {
 
  private:
   /// From best to worst.
-  enum class Rank { kOtherHost, kSameHost, kOverloaded, kIneligible };
+  enum class Rank { kOtherDomain, kOtherHost, kSameHost, kOverloaded, kIneligible };
 
   void remove_down_cards() {
     for (auto& [begin, end, placement] : runs_) {
@@ -148,12 +154,12 @@ class SubstituteSelector {
   CardIndex select_substitute(PartitionId partition, CardIndex owner) const {
     const CardIndex neighbour = find_best_neighbour(partition, owner);
     const Rank rank = rank_card(neighbour, owner);
-    if (rank == Rank::kOtherHost) {
+    if (rank == Rank::kOtherDomain) {
       return neighbour;
     }
     const CardIndex least_loaded = find_least_loaded_card(owner);
-    return rank == Rank::kSameHost && rank_card(least_loaded, owner) == rank ? neighbour
-                                                                             : least_loaded;
+    return rank < Rank::kOverloaded && rank_card(least_loaded, owner) == rank ? neighbour
+                                                                              : least_loaded;
   }
 
   CardIndex find_best_neighbour(PartitionId partition, CardIndex owner) const {
@@ -191,8 +197,10 @@ class SubstituteSelector {
     if (!has_capacity(card)) {
       return Rank::kOverloaded;
     }
-    return owner != kNoCardIndex && up_cards_.is_same_host(card, owner) ? Rank::kSameHost
-                                                                        : Rank::kOtherHost;
+    if (owner == kNoCardIndex || !up_cards_.is_same_domain(card, owner)) {
+      return Rank::kOtherDomain;
+    }
+    return up_cards_.is_same_host(card, owner) ? Rank::kSameHost : Rank::kOtherHost;
   }
 
   /// Returns the held load of `card` with one more partition, relative to its fair share.
@@ -225,19 +233,18 @@ std::vector<PlacementRun> compute_placement_runs(std::span<const RingCard> cards
                  return std::count(down_card_ids.begin(), down_card_ids.end(), card.id) == 0;
                });
   const std::vector<RingCard> all_card_list = add_token_cards(cards, tokens);
-  const CardSet all_cards(all_card_list);
+  const CardSet ring_cards(select_token_cards(all_card_list, tokens));
   const CardSet up_cards(up_card_list);
 
-  std::vector<PlacementRun> runs = place_arcs(all_cards, tokens, partition_count);
+  std::vector<PlacementRun> runs = place_arcs(ring_cards, tokens, partition_count);
   const bool has_replicas = runs.front().cards.replica != kNoCard;
   if (has_replicas) {
-    const CardSet ring_cards(select_token_cards(all_card_list, tokens));
     limit_held_load(ring_cards, runs);
-    separate_hosts(ring_cards, runs);
+    separate_copies(ring_cards, runs);
   }
-  if (up_cards.size() < all_cards.size() || !has_replicas) {
+  if (up_cards.size() < all_card_list.size() || !has_replicas) {
     SubstituteSelector(up_cards, tokens, runs).replace_down_cards();
-    separate_hosts(up_cards, runs);
+    separate_copies(up_cards, runs);
     // The last vacancies can belong to the only card with capacity, so full cards took them.
     limit_held_load(up_cards, runs);
   }

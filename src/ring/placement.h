@@ -35,12 +35,12 @@ struct Placement {
 /// Derives the owner and the replica of each partition from the ring.
 ///
 /// Replicas deviate from the tokens where a card would exceed its limit on held load, or where two
-/// copies would share a host although that limit allows otherwise.
+/// copies would share a host or failure domain although that limit allows otherwise.
 ///
 /// Cards in `down_card_ids`, and cards of `tokens` that are absent from `cards`, hold nothing. As
 /// in a repair, the surviving copy of their partitions is the owner, and the new replica is the
-/// next card clockwise that has spare capacity, preferably on another host. Other replicas change
-/// only to keep the limit on held load, or to separate hosts.
+/// next card clockwise that has spare capacity, preferably in another domain or on another host.
+/// Other replicas change only to keep the limit on held load, or to separate the copies.
 ///
 /// Pure and deterministic. Throws std::invalid_argument for the same inputs as plan_tokens().
 std::vector<PlacementRun> compute_placement_runs(std::span<const RingCard> cards,

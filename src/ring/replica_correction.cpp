@@ -16,8 +16,13 @@ constexpr std::array kFailoverOverloads{1.13, 1.145, 1.15, 1e6};
 
 class ReplicaMover {
  public:
-  ReplicaMover(const CardSet& cards, std::vector<PlacementRun>& runs)
-      : cards_(cards), runs_(runs), spare_counts_(cards.size()), owned_counts_(cards.size()) {
+  ReplicaMover(const CardSet& cards, std::vector<PlacementRun>& runs,
+               std::uint32_t CardShare::*group_index = &CardShare::domain_index)
+      : cards_(cards),
+        runs_(runs),
+        group_index_(group_index),
+        spare_counts_(cards.size()),
+        owned_counts_(cards.size()) {
     for (CardIndex card = 0; card < cards.size(); ++card) {
       spare_counts_[card] = std::llround(std::ceil(cards[card].max_held_share * partition_count_));
     }
@@ -34,23 +39,26 @@ class ReplicaMover {
                   [&](CardIndex, CardIndex replica) { return -spare_counts_[replica]; });
   }
 
-  void separate_hosts() {
-    for (std::uint32_t host = 0; host < cards_.get_host_count(); ++host) {
-      if (same_host_counts_[host] != 0) {
-        separate_host(host);
+  /// A group is a host or a failure domain, as `group_index` selects.
+  void separate_groups() {
+    for (std::uint32_t group = 0; group < same_group_counts_.size(); ++group) {
+      if (same_group_counts_[group] != 0) {
+        separate_group(group);
       }
     }
   }
 
  private:
-  void separate_host(std::uint32_t host) {
-    const auto is_local = [&](CardIndex card) { return cards_[card].host_index == host; };
+  std::uint32_t get_group(CardIndex card) const { return cards_[card].*group_index_; }
+
+  void separate_group(std::uint32_t group) {
+    const auto is_local = [&](CardIndex card) { return get_group(card) == group; };
     const auto is_remote = [&](CardIndex card) { return !is_local(card); };
-    // A partition without a copy on `host` moves its replica there, which frees remote capacity.
+    // A partition without a copy in `group` moves its replica there, which frees remote capacity.
     const auto move_pairs = [&](const auto& is_holder, const auto& is_recipient) {
       moved_count_ = 0;
       move_replicas(is_recipient,
-                    [&, max_count = same_host_counts_[host]](CardIndex owner, CardIndex replica) {
+                    [&, max_count = same_group_counts_[group]](CardIndex owner, CardIndex replica) {
                       return is_holder(owner) && is_holder(replica) ? max_count - moved_count_ : 0;
                     });
       return moved_count_;
@@ -100,11 +108,11 @@ class ReplicaMover {
     }
   }
 
-  /// Prefers another host, and then the card that would own the least after a failure of `owner`.
+  /// Prefers the farthest card, and then the one that would own the least if `owner` failed.
   CardIndex select_recipient(CardIndex owner, std::span<const CardIndex> recipients) const {
     const auto get_rank = [&](CardIndex card) {
       return std::tuple(
-          get_capacity(owner, card) <= 0, cards_.is_same_host(card, owner),
+          get_capacity(owner, card) <= 0, -static_cast<int>(cards_.get_separation(card, owner)),
           static_cast<double>(get_failover_count(owner, card)) / cards_[card].owned_share);
     };
     const auto best = std::ranges::min_element(recipients, {}, get_rank);
@@ -132,17 +140,18 @@ class ReplicaMover {
   void add_replicas(CardIndex owner, CardIndex replica, std::int64_t count) {
     spare_counts_[replica] -= count;
     pair_counts_[{owner, replica}] += count;
-    same_host_counts_[cards_[owner].host_index] += cards_.is_same_host(owner, replica) ? count : 0;
+    same_group_counts_[get_group(owner)] += get_group(owner) == get_group(replica) ? count : 0;
   }
 
   const CardSet& cards_;
   std::vector<PlacementRun>& runs_;
+  std::uint32_t CardShare::*group_index_;
   std::uint32_t partition_count_ = runs_.back().end;
   /// By card: the copies that it may still gain. Negative above its limit.
   std::vector<std::int64_t> spare_counts_;
   std::vector<std::int64_t> owned_counts_;
-  /// By host: the partitions with both copies on it.
-  std::vector<std::int64_t> same_host_counts_ = std::vector<std::int64_t>(cards_.get_host_count());
+  /// By group: the partitions with both copies in it.
+  std::vector<std::int64_t> same_group_counts_ = std::vector<std::int64_t>(cards_.get_host_count());
   /// By (owner, replica).
   boost::unordered_flat_map<std::pair<CardIndex, CardIndex>, std::int64_t> pair_counts_;
   std::int64_t moved_count_ = 0;
@@ -170,10 +179,15 @@ void limit_held_load(const CardSet& cards, std::vector<PlacementRun>& runs) {
   }
 }
 
-void separate_hosts(const CardSet& cards, std::vector<PlacementRun>& runs) {
-  if (cards.get_host_count() > 1 && has_enough_partitions(cards, runs)) {
-    ReplicaMover(cards, runs).separate_hosts();
+void separate_copies(const CardSet& cards, std::vector<PlacementRun>& runs) {
+  if (cards.get_host_count() < 2 || !has_enough_partitions(cards, runs)) {
+    return;
   }
+  // Domains go last, because a move between two domains also separates two hosts.
+  if (cards.get_host_count() > cards.get_domain_count()) {
+    ReplicaMover(cards, runs, &CardShare::host_index).separate_groups();
+  }
+  ReplicaMover(cards, runs, &CardShare::domain_index).separate_groups();
 }
 
 }  // namespace flowring::ring_internal

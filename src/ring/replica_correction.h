@@ -5,8 +5,9 @@
 #include "ring/card_set.h"
 #include "ring/placement.h"
 
-// The token planner is a heuristic search. These functions enforce the limit on held load and host
-// separation for any tokens. They change replicas only. Each run has two holders among `cards`.
+// The token planner is a heuristic search. These functions enforce the limit on held load and the
+// separation of copies for any tokens. They change replicas only. Each run has two holders among
+// `cards`.
 
 namespace flowring::ring_internal {
 
@@ -17,7 +18,8 @@ void append_run(PartitionId end, PartitionPlacement cards, std::vector<Placement
 void limit_held_load(const CardSet& cards, std::vector<PlacementRun>& runs);
 
 /// Leaves both copies of a partition on one host only if every other host's cards are at
-/// CardShare::max_held_share, and no partition has both copies on those cards.
-void separate_hosts(const CardSet& cards, std::vector<PlacementRun>& runs);
+/// CardShare::max_held_share, and no partition has both copies on those cards. The same holds for
+/// one failure domain.
+void separate_copies(const CardSet& cards, std::vector<PlacementRun>& runs);
 
 }  // namespace flowring::ring_internal

@@ -174,14 +174,15 @@ void RingOptimizer::redistribute_moved_arcs() {
   }
 }
 
-// The flags date from earlier host sizes. Correcting them first balances held load without moving
+// The flags date from earlier domain sizes. Correcting them first balances held load without moving
 // an owner.
 void RingOptimizer::select_replica_rules() {
   for (ArcIndex index = 0; index < arcs_.size(); ++index) {
     const Arc arc = arcs_[index];
-    if (cards_[arc.card].is_on_dominant_host && arc.successors.other_host_card != kNoCardIndex) {
+    if (cards_[arc.card].is_in_dominant_domain &&
+        arc.successors.other_domain_card != kNoCardIndex) {
       apply_best_move(1, -min_gain_, [&] {
-        return Move{index, arc.range, arc.card, !arc.allows_same_host_replica};
+        return Move{index, arc.range, arc.card, !arc.allows_same_domain_replica};
       });
     }
   }
@@ -289,7 +290,7 @@ Move RingOptimizer::draw_card_move(CardIndex card) {
 Move RingOptimizer::draw_outgoing_move(ArcIndex index) {
   const Arc& arc = arcs_[index];
   const bool can_change_rule =
-      cards_[arc.card].is_on_dominant_host && arc.successors.other_host_card != kNoCardIndex;
+      cards_[arc.card].is_in_dominant_domain && arc.successors.other_domain_card != kNoCardIndex;
   if (can_change_rule && sampler_.draw_index(4) == 0) {
     return draw_transfer(index, arc.card, draw_alignment());
   }
@@ -335,10 +336,10 @@ Move RingOptimizer::make_move(ArcIndex index, CardIndex recipient, Alignment ali
   } else if (alignment == Alignment::kInterior) {
     begin += sampler_.draw_index(arc_length - length + 1);
   }
-  const bool allows_same_host_replica =
-      cards_[recipient].is_on_dominant_host &&
-      (arc.successors.other_host_card == kNoCardIndex || sampler_.draw_bool());
-  return {index, {begin, begin + length}, recipient, allows_same_host_replica};
+  const bool allows_same_domain_replica =
+      cards_[recipient].is_in_dominant_domain &&
+      (arc.successors.other_domain_card == kNoCardIndex || sampler_.draw_bool());
+  return {index, {begin, begin + length}, recipient, allows_same_domain_replica};
 }
 
 RingOptimizer::Alignment RingOptimizer::draw_alignment() {
@@ -355,12 +356,12 @@ ArcIndex RingOptimizer::draw_arc(CardIndex card) {
 }
 
 ArcIndex RingOptimizer::draw_replicated_arc(CardIndex card) {
-  // Reservoir sampling over the run of same-host arcs that precedes one of the card's arcs.
+  // Reservoir sampling over the run of same-domain arcs that precedes one of the card's arcs.
   ArcIndex index = arcs_[draw_arc(card)].previous;
   ArcIndex selected_index = index;
   std::uint32_t match_count = 0;
   for (std::uint32_t step = 0;
-       step < kMaxRunLength && arcs_[index].successors.other_host_card == card; ++step) {
+       step < kMaxRunLength && arcs_[index].successors.other_domain_card == card; ++step) {
     if (arcs_[index].get_holders().replica == card && sampler_.draw_index(++match_count) == 0) {
       selected_index = index;
     }

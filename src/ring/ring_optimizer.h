@@ -43,7 +43,7 @@ class RingOptimizer {
   /// Returns the arcs whose owner differs from the original.
   std::vector<ArcIndex> find_moved_arcs() const;
   void redistribute_moved_arcs();
-  /// Inverts Token::allows_same_host_replica of each arc where that lowers the penalty.
+  /// Inverts Token::allows_same_domain_replica of each arc where that lowers the penalty.
   void select_replica_rules();
   void repair_violations(PenaltyScales scales);
   /// Each tries one move per card that has a violation.

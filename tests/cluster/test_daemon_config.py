@@ -42,6 +42,7 @@ def test_card_exits_cleanly(cluster, is_removed):
 def test_errors_name_the_line_and_key(cluster):
     messages = {
         "wieght = 2": "line 3: unknown key 'wieght'",
+        'failure_domain = "rack 1"': 'failure_domain="rack 1" must be 1 to 64 ASCII letters',
         "mtu = 100": "line 3: mtu=100 must be an integer from 1280 to 65535",
         "weight = nan": "line 3: weight=nan must be a number",
         'transport = "tcp"': "line 3: transport='tcp' must be one of auto, udp",

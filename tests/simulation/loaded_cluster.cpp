@@ -91,10 +91,14 @@ void LoadedCluster::start_reset_flood(double packets_per_second, std::uint32_t t
 }
 
 LoadReport LoadedCluster::take_report(const std::string& excluded_host) {
+  return take_report([&](const Process& client) { return client.address.host == excluded_host; });
+}
+
+LoadReport LoadedCluster::take_report(const std::function<bool(const Process&)>& is_excluded) {
   LoadReport total;
   for (LoadClient& client : clients_) {
     const LoadReport report = client.take_report();
-    if (client.address.host != excluded_host) {
+    if (!is_excluded(client)) {
       total += report;
     }
   }

@@ -30,6 +30,7 @@ class LoadedCluster {
   void start_reset_flood(double packets_per_second, std::uint32_t tuple_count);
   /// Returns the results since the last call, without those of the client on `excluded_host`.
   LoadReport take_report(const std::string& excluded_host = {});
+  LoadReport take_report(const std::function<bool(const Process&)>& is_excluded);
   /// Requires that all faults have ended.
   void wait_until_recovered(Duration timeout = 20s);
 

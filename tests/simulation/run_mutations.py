@@ -288,6 +288,19 @@ MUTATIONS = {
         "service/service_card.cpp", "executor_.redirect_fragments(change.partitions);", ""),
     "fragment_withdrawal": Edit(
         "service/datapath/fragment_table.cpp", "withdraw_part(key, request.part_id, now);", ""),
+    "domain_placement": Edit(
+        "ring/card_set.cpp", "card->host : card->failure_domain", "card->host : card->host"),
+    "domain_is_one_failure": Edit(
+        "controller/failure/quorum.cpp", "silent_sides.insert(get_side_name(*host.member, self_));",
+        "silent_sides.insert(name);"),
+    "domain_cut_off": Edit(
+        "controller/failure/quorum.cpp", "other_hosts_, &other_domains_}) {", "other_hosts_}) {"),
+    "domain_link_sides": Edit(
+        "controller/failure/link_cover.cpp", "new_suspects, get_domain);",
+        "new_suspects, members.get_members().empty() ? get_domain : get_host);"),
+    "domain_backup": Edit(
+        "controller/placement/backup_steps.cpp", "< get_node_separation(survivor);",
+        "< std::min(get_node_separation(survivor), Separation::kOtherHost);"),
 }
 
 

@@ -14,6 +14,7 @@ int main(int argc, char** argv) {
   app.add_option("--max-failures", options.max_failure_count, "Stop after this many failed seeds")
       ->check(CLI::PositiveNumber);
   app.add_flag("--embedded", options.has_embedded_clients, "Let some clients steer their packets");
+  app.add_flag("--domains", options.has_failure_domains, "Group the hosts into failure domains");
   app.add_flag("--trace", options.trace_level,
                "Print faults, log entries and packets; if given twice, messages too");
   app.add_flag("--probes", prints_probes, "Print how often each rare event occurred");

@@ -5,6 +5,8 @@
 #include <algorithm>
 
 #include "admin/admin_client.h"
+#include "admin/monitoring/domain_health.h"
+#include "admin/monitoring/wait_reason.h"
 #include "base/recent_counts.h"
 
 namespace flowring {
@@ -14,19 +16,12 @@ using enum HealthState;
 using Problems = std::vector<HealthProblem>;
 
 constexpr std::chrono::minutes kLossReportDuration{15};
-constexpr std::chrono::seconds kRepairProgressTimeout{10};
 /// Below the 7/8 of the quota from which heavy addresses are refused.
 constexpr double kNearlyFullPercent = 85;
 constexpr std::size_t kMaxAddressCount = 5;
 
 double compute_percent(std::uint64_t count, std::uint64_t total_count) {
   return total_count == 0 ? 0 : 100 * static_cast<double>(count) / static_cast<double>(total_count);
-}
-
-std::ptrdiff_t count_serving_cards(const std::vector<MemberStatus>& cards) {
-  return std::ranges::count_if(cards, [](const MemberStatus& card) {
-    return card.member.is_reachable() && card.state != "joining";
-  });
 }
 
 void check_control_plane(const ClusterStatus& status, Problems& problems) {
@@ -121,26 +116,6 @@ void check_verdicts(const ClusterStatus& status, Problems& problems) {
   }
 }
 
-/// Returns "" if the repair can proceed.
-std::string describe_repair_blocker(const ClusterStatus& status) {
-  if (!status.is_store_available) return "the metadata store is unavailable";
-  if (!status.has_leader) return "no controller leads";
-  if (status.has_withheld_failover) {
-    return "the leader has not failed over the silent cards, as when it hears too few others; "
-           "bring them back, or remove them by force";
-  }
-  if (status.unreachable_partition_count != 0) {
-    return fmt::format("{} of them have no complete copy on a reachable card",
-                       status.unreachable_partition_count);
-  }
-  if (count_serving_cards(status.service_cards) < 2) {
-    return "fewer than two service cards are reachable";
-  }
-  if (status.repair_idle_duration < kRepairProgressTimeout) return "";
-  return fmt::format("no card has completed a copy for {:.0f} s",
-                     to_seconds(status.repair_idle_duration));
-}
-
 void check_partitions(const ClusterStatus& status, Problems& problems) {
   std::uint64_t lost_count = 0;
   for (const ClusterEvent& event : status.events) {
@@ -196,23 +171,6 @@ void check_occupancy(const ClusterStatus& status, double (*get_percent)(const Me
        fmt::format("{} is over {}% full on {} of {} service cards: {:.0f}% on card {}", resource,
                    kNearlyFullPercent, full_count, count_serving_cards(cards), get_percent(fullest),
                    fullest.member.card_id)});
-}
-
-/// The last reachable card refuses every packet that changes a connection's state. A cluster on one
-/// host does not survive that host's failure with any number of cards, so it gets no warning.
-void check_host_sizes(const ClusterStatus& status, Problems& problems) {
-  if (status.service_cards.size() < kMinServiceCardCount) return;  // See too_few_service_cards.
-  std::map<std::string, std::size_t> card_counts;
-  for (const MemberStatus& card : status.service_cards) ++card_counts[card.member.address.host];
-  for (const auto& [host, card_count] : card_counts) {
-    if (status.service_cards.size() - card_count != 1) continue;
-    problems.push_back({kWarning,
-                        "single_card_outside_host",
-                        fmt::format("a failure of host {} would leave one service card, which can "
-                                    "open and close no connection: add a card on another host",
-                                    host),
-                        {{"host", host}}});
-  }
 }
 
 void check_members(const ClusterStatus& status, Problems& problems) {
@@ -310,7 +268,7 @@ Health assess_health(const ClusterStatus& status, std::span<const bridge::Bridge
   check_occupancy(status, compute_quota_percent, "quota_nearly_full",
                   "the quota of half-open and unreplied connections", problems);
   check_members(status, problems);
-  check_host_sizes(status, problems);
+  check_failure_domains(status, problems);
   check_supervisors(status, problems);
   for (const bridge::BridgeReport& report : bridges) check_bridge(report, problems);
   std::ranges::stable_sort(problems, std::greater(), &HealthProblem::severity);

@@ -152,6 +152,10 @@ void add_member_metrics(const MemberStatus& card, MetricSet& metrics) {
                     !card.slowness_reason.empty(), labels);
   metrics.add_gauge("card_state", "1, labelled with the state of a card or controller.", 1,
                     extend_labels(labels, {{"state", card.state}}));
+  metrics.add_gauge(
+      "card_failure_domain", "1, labelled with the failure domain of a card or controller.", 1,
+      extend_labels(labels,
+                    {{"failure_domain", replace_invalid_utf8(member.get_failure_domain())}}));
   // An embedded card lags the log for as long as its application does not poll.
   if (card.state == "silent") return;
   metrics.add_gauge("card_ring_version", "The last log entry that a card is known to have applied.",
@@ -189,6 +193,9 @@ void add_cluster_metrics(const ClusterStatus& status, MetricSet& metrics) {
   metrics.add_gauge("same_host_partitions",
                     "Partitions without complete, reachable copies on two hosts.",
                     status.same_host_partition_count);
+  metrics.add_gauge("same_domain_partitions",
+                    "Partitions without complete, reachable copies in two failure domains.",
+                    status.same_domain_partition_count);
   metrics.add_counter("lost_partitions_total", "Partitions that lost all their copies.",
                       status.lost_partition_count);
 }

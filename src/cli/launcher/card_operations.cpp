@@ -7,6 +7,7 @@
 
 #include "admin/http_error.h"
 #include "admin/status_json.h"
+#include "base/text_file.h"
 #include "cli/launcher/cluster_init.h"
 #include "cli/launcher/etcd.h"
 #include "cli/launcher/host_drain.h"
@@ -44,7 +45,9 @@ std::set<CardId> list_selected_ids(const json& members, const CardSelection& sel
   std::set<CardId> ids;
   std::set<CardId> unreachable_ids;
   for (const json& member : members) {
-    if (member.at("host") != selection.host || member.at("role") == "controller") continue;
+    const bool is_selected = member.at("host") == selection.host ||
+                             member.value("failure_domain", json()) == selection.failure_domain;
+    if (!is_selected || member.at("role") == "controller") continue;
     const CardId id = member.at("id");
     ids.insert(id);
     if (!find_member(members, id).at("reachable").get<bool>()) unreachable_ids.insert(id);
@@ -115,7 +118,9 @@ void announce_controller_restart(AdminClient& client, CardId id) {
 
 json post_card_command(AdminClient& client, const std::string& operation,
                        const CardSelection& selection) {
-  return client.post("/v1/cards/" + operation, {{"ids", selection.ids}, {"host", selection.host}});
+  return client.post("/v1/cards/" + operation, {{"ids", selection.ids},
+                                                {"host", selection.host},
+                                                {"failure_domain", selection.failure_domain}});
 }
 
 /// `ids` were members before this call. The leader refuses the request if an earlier or concurrent
@@ -162,7 +167,7 @@ json prepare_forced_removal(const ClusterDirectory& directory, AdminClient& clie
     if (std::ranges::count(selection.ids, id) == 0) {
       throw std::runtime_error(
           fmt::format("card {} of host '{}' is still running: stop it before a forced removal", id,
-                      selection.host));
+                      find_member(members, id).value("host", "")));
     }
   }
   const std::size_t controller_count = std::ranges::count_if(members, [](const json& member) {
@@ -346,7 +351,7 @@ json remove_cards(const ClusterDirectory& directory, const CardSelection& select
       throw std::runtime_error(fmt::format("card {} is not a member of the cluster", id));
     }
   }
-  if (is_forced && selection.ids.empty() &&
+  if (is_forced && selection.ids.empty() && selection.failure_domain.empty() &&
       is_host_replaced(directory, old_members, selection.host)) {
     fmt::print(stderr,
                "nothing to remove: host '{}' was replaced, and its new members are running\n",
@@ -367,6 +372,33 @@ json remove_cards(const ClusterDirectory& directory, const CardSelection& select
       is_forced ? client.call_any_controller("/v1/members") : client.get("/v1/members");
   const FileDescriptor lock = directory.acquire_lock();
   update_client_config(directory, directory.load_host_state(), members);
+  return result;
+}
+
+json set_failure_domain(const ClusterDirectory& directory, const std::string& failure_domain) {
+  AdminClient client = directory.connect();
+  if (!directory.has_host_state()) {
+    throw std::runtime_error(
+        "`up` or `join` did not start this host: set failure_domain in its daemons' files, and "
+        "restart one of them");
+  }
+  client.get("/v1/members");  // Without a leader, the files stay as they are.
+  HostState state;
+  {
+    // The files change first, because a process that restarts moves its host to the file's domain.
+    const FileDescriptor lock = directory.acquire_lock();
+    state = load_compatible_host_state(directory);
+    state.failure_domain = failure_domain;
+    directory.save_host_state(state);
+    for (DaemonConfig& daemon : directory.load_daemon_configs()) {
+      daemon.failure_domain = failure_domain;
+      write_text_file(directory.get_config_path(get_process_name(daemon)),
+                      format_daemon_config(daemon));
+    }
+  }
+  json result = client.post("/v1/cards/failure-domain",
+                            {{"host", state.address.host}, {"failure_domain", failure_domain}});
+  result["ids"] = list_selected_ids(client.get("/v1/members"), {{}, state.address.host}, false);
   return result;
 }
 

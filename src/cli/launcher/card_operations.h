@@ -10,10 +10,11 @@
 
 namespace flowring {
 
-/// The cards with `ids`, and all cards of `host`.
+/// The cards with `ids`, and all cards of `host` and of `failure_domain`.
 struct CardSelection {
   std::vector<CardId> ids;
   std::string host;
+  std::string failure_domain = {};
 };
 
 /// Starts new cards on this host.
@@ -27,6 +28,10 @@ nlohmann::json change_cards(const ClusterDirectory& directory, const std::string
 /// reachable, and remote ones must have stopped.
 nlohmann::json remove_cards(const ClusterDirectory& directory, const CardSelection& selection,
                             bool is_forced);
+
+/// Moves this host to `failure_domain`, in its files and in the running cluster.
+nlohmann::json set_failure_domain(const ClusterDirectory& directory,
+                                  const std::string& failure_domain);
 
 /// Replaces the process of a card or controller of this host, draining it first if it serves.
 nlohmann::json restart_card(const ClusterDirectory& directory, CardId id);

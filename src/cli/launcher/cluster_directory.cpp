@@ -18,7 +18,7 @@ namespace flowring {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(CpuLayout, service_cpus, interface_cpus,
                                                 client_cpus, spare_cpus, shared_cpus, uses_all_cpus)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EtcdMember, ip_address, client_port, peer_port)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostState, address, transport, mtu, relay_port,
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostState, address, failure_domain, transport, mtu, relay_port,
                                    relay_datagram_rate, cpu_layout, record_limit, start_generation,
                                    controllers, uses_etcd, etcd_members, wire_version,
                                    is_supervised, relay_count, runs_relays, previously_used_etcd,
@@ -140,6 +140,7 @@ HostState ClusterDirectory::load_host_state() const {
     nlohmann::json state = nlohmann::json::parse(read_text_file(path));
     // Earlier releases do not record these.
     state.emplace("wire_version", 1);
+    state.emplace("failure_domain", "");
     state.emplace("is_supervised", false);
     state.emplace("relay_count", 1);
     state.emplace("runs_relays", true);

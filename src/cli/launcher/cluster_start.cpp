@@ -82,6 +82,8 @@ ClusterPlan plan_cluster(const ClusterOptions& options, const HostState& previou
                                             plan.total_service_card_count);
   HostState& state = plan.state;
   state.address = choose_host_address(options.host, "127.0.0.1");
+  state.failure_domain = options.host.failure_domain.empty() ? previous_state.failure_domain
+                                                             : options.host.failure_domain;
   state.transport = options.host.transport.value_or(DaemonConfig{}.transport);
   state.mtu = options.host.mtu.value_or(DaemonConfig{}.mtu);
   state.relay_port = options.relay_port.value_or(0);

@@ -214,6 +214,9 @@ void join_cluster(const ClusterDirectory& directory, const JoinOptions& options)
   const NodeAddress seed = resolve_endpoint(options.controller, kDefaultPort);
   HostState state;
   state.address = choose_host_address(host, find_source_address(seed));
+  state.failure_domain = host.failure_domain.empty() && directory.has_host_state()
+                             ? directory.load_host_state().failure_domain
+                             : host.failure_domain;
   state.cpu_layout = options.cpu_layout.value_or(plan_cpu_layout(machine, counts, host.cpus));
   state.stopped_host = find_stopped_host(directory, state.address);
   state.is_supervised = !host.skips_supervision;

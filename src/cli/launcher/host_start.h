@@ -17,6 +17,7 @@ struct HostOptions {
   std::optional<std::uint32_t> interface_card_count;
   std::string address;
   std::string host;
+  std::string failure_domain;
   std::optional<std::uint16_t> port;
   std::optional<std::string> transport;
   std::optional<std::uint32_t> mtu;

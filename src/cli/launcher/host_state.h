@@ -22,6 +22,8 @@ struct HostState {
   std::uint16_t wire_version = kWireProtocolVersion;
   /// `port` is the first port to allocate, or 0 for a random one.
   NodeAddress address;
+  /// See MemberConfig.
+  std::string failure_domain;
   std::string transport;
   std::uint32_t mtu = 0;
   /// 0 if the cluster has no relays.

@@ -183,6 +183,7 @@ DaemonConfig Launch::make_config(MemberRole role, CardId id) const {
   config.role = role;
   config.id = id;
   config.address = state_.address;
+  config.failure_domain = state_.failure_domain;
   config.key_file = "../cluster.key";
   config.transport = state_.transport;
   config.mtu = state_.mtu;
@@ -432,11 +433,13 @@ json Launch::wait_until_serving(AdminClient& client) {
   json ids = json::array();
   for (const auto& [id, pid] : daemon_pids_) ids.push_back(id);
   json summary;
+  const TimePoint start_time = Clock::now();
   wait_until("rebalancing has ended", [&] {
     try {
       summary = client.call_any_controller("/v1/cards/wait", json{{"ids", ids}}.dump());
     } catch (const HttpError& error) {
       if (error.get_status() != kHttpTimeout) throw;
+      client.report_wait(start_time);
     }
     return !summary.is_null();
   });

@@ -49,7 +49,8 @@ struct SetSettingsCommand {
   std::optional<FencingToken> token = {};
 };
 
-/// Takes `card_ids` and the cards of `host` out of service. Completes with AdminResult::rebalance.
+/// Takes `card_ids`, and the cards of `host` and of `failure_domain`, out of service. Completes
+/// with AdminResult::rebalance.
 struct RemoveCardsCommand {
   enum class Mode : std::uint8_t {
     kRemove,   ///< Drain, then remove the members, whose processes then exit.
@@ -62,12 +63,22 @@ struct RemoveCardsCommand {
   std::string host;  ///< Empty for none.
   Mode mode = Mode::kRemove;
   std::optional<FencingToken> token = {};
+  std::string failure_domain = {};  ///< Empty for none.
 };
 
-/// Ends the drain of `card_ids` and of the cards of `host`. Completes with AdminResult::rebalance.
+/// Ends the drain of the cards, which it names as RemoveCardsCommand does. Completes with
+/// AdminResult::rebalance.
 struct ResumeCardsCommand {
   std::vector<CardId> card_ids;
   std::string host;
+  std::optional<FencingToken> token = {};
+  std::string failure_domain = {};
+};
+
+/// Moves every member of `host` to `failure_domain`. Completes with AdminResult::rebalance.
+struct SetFailureDomainCommand {
+  std::string host;
+  std::string failure_domain;
   std::optional<FencingToken> token = {};
 };
 
@@ -96,7 +107,7 @@ struct AllocateCardIdsCommand {
 using AdminCommand =
     std::variant<GetStatusCommand, LoadPolicyCommand, SetSettingsCommand, RemoveCardsCommand,
                  ResumeCardsCommand, SetWeightCommand, WaitUntilBalancedCommand,
-                 AllocateCardIdsCommand, ReadBarrierCommand>;
+                 AllocateCardIdsCommand, ReadBarrierCommand, SetFailureDomainCommand>;
 
 /// Chosen by the caller, and unique among its unfinished commands.
 using AdminCommandId = std::uint64_t;
@@ -141,6 +152,8 @@ struct ClusterStatus {
   std::string store_problem;
   /// One sentence for each etcd member that fails. The daemon adds them.
   std::vector<std::string> store_member_problems;
+  /// The URL of each etcd member. Empty for SQLite. The daemon adds them.
+  std::vector<std::string> store_endpoints;
   /// The configured controllers that are not members.
   std::vector<NodeAddress> missing_controllers;
   /// The hosts whose service cards belong to another cluster, and seek this controller.
@@ -166,6 +179,8 @@ struct ClusterStatus {
   std::uint32_t rebalance_partition_count = 0;
   /// Partitions with all copies on one host.
   std::uint32_t same_host_partition_count = 0;
+  /// Partitions with all copies in one failure domain.
+  std::uint32_t same_domain_partition_count = 0;
   /// Connections that are too hot for any placement.
   std::vector<HotConnection> unplaceable_connections;
   /// When the members were asked for their statistics.

@@ -7,6 +7,7 @@
 #include <fmt/core.h>
 
 #include "controller/admin/policy_rollout.h"
+#include "controller/membership/failure_domains.h"
 #include "controller/membership/removal_check.h"
 
 namespace flowring {
@@ -36,16 +37,16 @@ const Member& get_card(CardId card_id, const ClusterState& state) {
   return *member;
 }
 
-/// Returns the newest incarnations of `card_ids` and of the cards of `host`. A forced removal also
-/// covers the host's controller. It spares a replacement with the same name: the running members
-/// that joined after all the silent ones.
-std::set<NodeId> select_nodes(const std::vector<CardId>& card_ids, const std::string& host,
-                              bool is_forced, const ControllerContext& context, TimePoint now) {
+/// Returns the newest incarnations of the cards of `host`. A forced removal also covers the host's
+/// controller. It spares a replacement with the same name: the running members that joined after
+/// all the silent ones.
+std::set<NodeId> select_host_nodes(const std::string& host, bool is_forced,
+                                   const ControllerContext& context, TimePoint now) {
   const ClusterState& state = context.state;
   std::set<NodeId> nodes;
   std::set<NodeId> later_nodes;
   for (const Member& member : state.get_members()) {
-    if (host.empty() || member.address.host != host || state.find_card(member.card_id) != &member ||
+    if (member.address.host != host || state.find_card(member.card_id) != &member ||
         (!is_forced && member.role == MemberRole::kController)) {
       continue;
     }
@@ -55,26 +56,55 @@ std::set<NodeId> select_nodes(const std::vector<CardId>& card_ids, const std::st
       nodes.merge(later_nodes);
     }
   }
-  if (nodes.empty()) {
-    nodes = later_nodes;
+  return nodes.empty() ? later_nodes : nodes;
+}
+
+template <typename Command>
+bool is_in_named_domain(const Member& member, const Command& command) {
+  return !command.failure_domain.empty() && member.get_failure_domain() == command.failure_domain;
+}
+
+/// Returns the newest incarnations of the cards that `command` names.
+template <typename Command>
+std::set<NodeId> select_nodes(const Command& command, bool is_forced,
+                              const ControllerContext& context, TimePoint now) {
+  std::set<std::string> domain_hosts;
+  for (const Member& member : context.state.get_members()) {
+    if (is_in_named_domain(member, command)) {
+      domain_hosts.insert(member.address.host);
+    }
   }
-  if (!host.empty() && nodes.empty()) {
-    throw std::invalid_argument(fmt::format("host '{}' has no card in the cluster", host));
+  std::set<NodeId> nodes;
+  for (const std::string& host : domain_hosts) {
+    nodes.merge(select_host_nodes(host, is_forced, context, now));
   }
-  for (const CardId card_id : card_ids) {
-    nodes.insert(get_card(card_id, state).node_id);
+  if (!command.failure_domain.empty() && nodes.empty()) {
+    throw std::invalid_argument(
+        fmt::format("failure domain '{}' has no card in the cluster", command.failure_domain));
+  }
+  if (!command.host.empty()) {
+    std::set<NodeId> host_nodes = select_host_nodes(command.host, is_forced, context, now);
+    if (host_nodes.empty()) {
+      throw std::invalid_argument(
+          fmt::format("host '{}' has no card in the cluster", command.host));
+    }
+    nodes.merge(host_nodes);
+  }
+  for (const CardId card_id : command.card_ids) {
+    nodes.insert(get_card(card_id, context.state).node_id);
   }
   return nodes;
 }
 
-/// Returns the newest incarnations of `card_ids` and of the members of `host`, without any check.
-std::vector<const Member*> list_named_members(const std::vector<CardId>& card_ids,
-                                              const std::string& host, const ClusterState& state) {
+/// Returns the newest incarnations of the members that `command` names, without any check.
+template <typename Command>
+std::vector<const Member*> list_named_members(const Command& command, const ClusterState& state) {
   std::vector<const Member*> members;
   for (const Member& member : state.get_members()) {
     if (state.find_card(member.card_id) == &member &&
-        ((!host.empty() && member.address.host == host) ||
-         std::ranges::count(card_ids, member.card_id) != 0)) {
+        ((!command.host.empty() && member.address.host == command.host) ||
+         is_in_named_domain(member, command) ||
+         std::ranges::count(command.card_ids, member.card_id) != 0)) {
       members.push_back(&member);
     }
   }
@@ -211,7 +241,7 @@ class RemoveCardsOperation : public OperationBase<RemoveCardsCommand> {
 
   bool add_changes(EntryBuilder& builder, TimePoint now) override {
     if (!start_time_ || !is_forced()) {
-      nodes_ = select_nodes(command_.card_ids, command_.host, is_forced(), context_, now);
+      nodes_ = select_nodes(command_, is_forced(), context_, now);
       if (!is_forced()) {
         check_controllers();
         check_removal(nodes_, command_.mode, state_, context_.peers);
@@ -237,7 +267,7 @@ class RemoveCardsOperation : public OperationBase<RemoveCardsCommand> {
   void handle_commit(RingVersion commit_version) override {
     commit_version_ = commit_version;
     nodes_.clear();
-    for (const Member* member : list_named_members(command_.card_ids, command_.host, state_)) {
+    for (const Member* member : list_named_members(command_, state_)) {
       const bool is_affected =
           is_forced() ? member->state == MemberState::kDead && member->is_leaving
                       : !removes_members() || (member->role != MemberRole::kController &&
@@ -271,9 +301,8 @@ class RemoveCardsOperation : public OperationBase<RemoveCardsCommand> {
   }
 
   std::set<NodeId> list_stopped_nodes(TimePoint now) const override {
-    return is_forced() && !start_time_
-               ? select_nodes(command_.card_ids, command_.host, true, context_, now)
-               : std::set<NodeId>{};
+    return is_forced() && !start_time_ ? select_nodes(command_, true, context_, now)
+                                       : std::set<NodeId>{};
   }
 
  private:
@@ -322,8 +351,7 @@ class ResumeCardsOperation : public OperationBase<ResumeCardsCommand> {
   std::optional<CommandScope> get_scope() const override { return CommandScope::kCards; }
 
   bool add_changes(EntryBuilder& builder, TimePoint now) override {
-    const std::set<NodeId> nodes =
-        select_nodes(command_.card_ids, command_.host, false, context_, now);
+    const std::set<NodeId> nodes = select_nodes(command_, false, context_, now);
     update_members(nodes, builder, [](Member& member) {
       if (member.state == MemberState::kDraining) {
         member.state = MemberState::kActive;
@@ -336,7 +364,7 @@ class ResumeCardsOperation : public OperationBase<ResumeCardsCommand> {
 
   void handle_commit(RingVersion commit_version) override {
     commit_version_ = commit_version;
-    for (const Member* member : list_named_members(command_.card_ids, command_.host, state_)) {
+    for (const Member* member : list_named_members(command_, state_)) {
       nodes_.insert(member->node_id);
     }
   }
@@ -382,6 +410,41 @@ class SetWeightOperation : public OperationBase<SetWeightCommand> {
 
  private:
   std::set<NodeId> nodes_;
+};
+
+class SetFailureDomainOperation : public OperationBase<SetFailureDomainCommand> {
+ public:
+  using OperationBase::OperationBase;
+
+  std::optional<CommandScope> get_scope() const override { return CommandScope::kCards; }
+
+  bool add_changes(EntryBuilder& builder, TimePoint /*now*/) override {
+    check_failure_domain(command_.failure_domain);
+    if (list_host_nodes().empty()) {
+      throw std::invalid_argument(
+          fmt::format("host '{}' has no member in the cluster", command_.host));
+    }
+    for (Member& member :
+         relabel_host(command_.host, command_.failure_domain, builder.get_members())) {
+      builder.update_member(std::move(member));
+    }
+    return true;
+  }
+
+  Completion poll_completion(TimePoint /*now*/) override {
+    return poll_balance(commit_version_, list_host_nodes());
+  }
+
+ private:
+  std::set<NodeId> list_host_nodes() const {
+    std::set<NodeId> nodes;
+    for (const Member& member : state_.get_members()) {
+      if (member.address.host == command_.host) {
+        nodes.insert(member.node_id);
+      }
+    }
+    return nodes;
+  }
 };
 
 class WaitUntilBalancedOperation : public OperationBase<WaitUntilBalancedCommand> {
@@ -478,6 +541,9 @@ struct OperationFactory {
   }
   Result operator()(SetWeightCommand command) const {
     return std::make_unique<SetWeightOperation>(command, context);
+  }
+  Result operator()(SetFailureDomainCommand command) const {
+    return std::make_unique<SetFailureDomainOperation>(std::move(command), context);
   }
   Result operator()(AllocateCardIdsCommand command) const {
     return std::make_unique<AllocateCardIdsOperation>(command, context);

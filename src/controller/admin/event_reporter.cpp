@@ -100,6 +100,9 @@ void EventReporter::report_member_change(const Member& old_member, const Member&
   } else if (old_member.is_suspected && member.is_reachable()) {
     report_change(name + " rejoined");
   }
+  if (member.get_failure_domain() != old_member.get_failure_domain() && !member.is_embedded()) {
+    report_change(fmt::format("{} has failure_domain={}", name, member.get_failure_domain()));
+  }
   if (member.weight != old_member.weight) {
     report_change(fmt::format("{} has weight={}", name, member.weight));
   }

@@ -169,7 +169,9 @@ ClusterStatus StatusPoller::make_status(TimePoint now) const {
       status.repair_idle_duration = now - context_.rebalancer.get_repair_progress_time();
     }
     status.events = context_.event_history.list_events(status.is_rebalancing);
-    status.same_host_partition_count = count_same_host_partitions(state);
+    status.same_host_partition_count = count_unseparated_partitions(state, Separation::kOtherHost);
+    status.same_domain_partition_count =
+        count_unseparated_partitions(state, Separation::kOtherDomain);
     for (const Member& member : known_members.get_all_members()) {
       members[member.card_id] = member;
     }

@@ -139,7 +139,7 @@ Suspicions FailureDetector::find_suspicions(const MemberTable& members, TimePoin
 double FailureDetector::compute_heard_fraction(const MemberTable& members, TimePoint now) const {
   const std::set<NodeId> drained_cards = list_drained_cards(state_);
   const TimePoint recent_time = now - state_.get_settings().suspicion_timeout;
-  HostTally hosts(state_, peers_, members.find_member(self_)->address.host);
+  HostTally hosts(state_, peers_, *members.find_member(self_));
   // Heartbeats cross a cut that stops only the leader's own messages.
   HostTally answering_hosts = hosts;
   for (const Member& member : members.get_members()) {
@@ -156,7 +156,7 @@ double FailureDetector::compute_heard_fraction(const MemberTable& members, TimeP
   if (answering_hosts.is_cut_off()) {
     return 0;
   }
-  if (hosts.has_single_host_failure()) {
+  if (hosts.has_single_failure()) {
     return 1;
   }
   // A drain on another host must not give a cut-off controller its quorum.

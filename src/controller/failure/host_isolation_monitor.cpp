@@ -1,6 +1,8 @@
 #include "controller/failure/host_isolation_monitor.h"
 
 #include <algorithm>
+#include <set>
+#include <string_view>
 
 namespace flowring {
 
@@ -12,11 +14,31 @@ TimePoint HostIsolationMonitor::process_timeouts(TimePoint now) {
   const auto is_silent = [&](const auto& item) {
     return peers_.get_record(item.second.probed_node).last_probe_reply_time <= probe_time_;
   };
-  const auto silent_count = std::ranges::count_if(hosts_, is_silent);
-  const bool is_isolated = silent_count >= 2 && 3 * silent_count >= std::ssize(hosts_);
-  for (auto& item : hosts_) {
+  const Member& self = *state_.find_member(self_);
+  std::set<std::string_view> silent_sides;
+  std::ptrdiff_t silent_count = 0;
+  bool has_silent_domain = false;
+  bool hears_other_domain = false;
+  for (const auto& item : hosts_) {
+    const Member* member = state_.find_member(item.second.probed_node);
+    if (member == nullptr) {
+      continue;
+    }
     if (is_silent(item)) {
-      (is_isolated ? own_isolation_time_ : item.second.isolation_time) = now;
+      silent_sides.insert(get_side_name(*member, self));
+      ++silent_count;
+    }
+    (is_silent(item) ? has_silent_domain : hears_other_domain) |=
+        get_separation(*member, self) == Separation::kOtherDomain;
+  }
+  const bool is_isolated = silent_sides.size() >= 2 && 3 * silent_count >= std::ssize(hosts_);
+  if (is_isolated) {
+    own_isolation_time_ = now;
+  }
+  const bool is_domain_isolated = has_silent_domain && !hears_other_domain;
+  for (auto& item : hosts_) {
+    if (is_isolated ? is_domain_isolated && !is_silent(item) : is_silent(item)) {
+      item.second.isolation_time = now;
     }
     item.second.probed_node = kNoNode;
   }

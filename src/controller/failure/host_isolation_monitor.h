@@ -25,8 +25,9 @@ class HostIsolationMonitor {
         start_time_(now) {}
 
   /// Starts a round of probes if one is due, and returns the time of the next. A host that has not
-  /// answered in the last round is cut off. If a third of the hosts are, and at least two, no
-  /// single fault of theirs explains it, so the leader's host is cut off instead.
+  /// answered in the last round is cut off. If a third of the hosts are, and they are neither one
+  /// host nor in one other failure domain, no single fault of theirs explains it. The leader's host
+  /// is then cut off instead, with the rest of its domain if no other domain answers.
   TimePoint process_timeouts(TimePoint now);
   void record_own_isolation(TimePoint now) { own_isolation_time_ = now; }
   /// Returns whether the host of the member `node` was cut off in the recovery timeout before

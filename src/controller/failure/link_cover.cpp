@@ -38,63 +38,87 @@ std::set<NodeId> list_last_copy_holders(const AssignmentTable& assignments,
   return holders;
 }
 
-std::set<std::string_view> list_hosts_with_link_suspects(const MemberTable& members,
-                                                         const std::set<NodeId>& new_suspects) {
-  std::set<std::string_view> hosts;
+/// The two sides of a link are failure domains, or hosts if the link is within a domain.
+using SideGetter = const std::string& (*)(const Member&);
+
+const std::string& get_host(const Member& member) { return member.address.host; }
+const std::string& get_domain(const Member& member) { return member.get_failure_domain(); }
+
+std::set<std::string_view> list_sides_with_link_suspects(const MemberTable& members,
+                                                         const std::set<NodeId>& new_suspects,
+                                                         SideGetter get_side) {
+  std::set<std::string_view> sides;
   for (const Member& member : members.get_members()) {
     if (new_suspects.contains(member.node_id) ||
         member.is_suspected_for(SuspicionCause::kFailedLink)) {
-      hosts.insert(member.address.host);
+      sides.insert(get_side(member));
     }
   }
-  return hosts;
+  return sides;
 }
 
-/// Returns the hosts that have all live copies of some partition.
-std::set<std::string_view> list_sole_holder_hosts(const AssignmentTable& assignments,
-                                                  const MemberTable& members) {
-  std::set<std::string_view> hosts;
+/// Returns the sides that have all live copies of some partition.
+std::set<std::string_view> list_sole_holder_sides(const AssignmentTable& assignments,
+                                                  const MemberTable& members, SideGetter get_side) {
+  std::set<std::string_view> sides;
   for (const auto& [range, assignment] : assignments.get_runs()) {
     const Member* owner = members.find_member(assignment.owner.holder);
     const auto is_beside_owner = [&](const Copy& copy) {
       const Member* holder = members.find_member(copy.holder);
-      return holder != nullptr && holder->address.host == owner->address.host;
+      return holder != nullptr && get_side(*holder) == get_side(*owner);
     };
     if (owner != nullptr && !assignment.replicas.empty() &&
         std::ranges::all_of(assignment.replicas, is_beside_owner)) {
-      hosts.insert(owner->address.host);
+      sides.insert(get_side(*owner));
     }
   }
-  return hosts;
+  return sides;
 }
 
-/// Returns the hosts without which the cluster would lack an interface card or a second service
+/// Returns the sides without which the cluster would lack an interface card or a second service
 /// card.
-std::set<std::string_view> list_required_hosts(const MemberTable& members) {
+std::set<std::string_view> list_required_sides(const MemberTable& members, SideGetter get_side) {
   RoleCounts total_counts;
-  std::map<std::string_view, RoleCounts> counts_by_host;
+  std::map<std::string_view, RoleCounts> counts_by_side;
   for (const Member& member : members.get_members()) {
     if (member.state != MemberState::kDead) {
       ++total_counts[member.role];
-      ++counts_by_host[member.address.host][member.role];
+      ++counts_by_side[get_side(member)][member.role];
     }
   }
-  std::set<std::string_view> hosts;
-  for (auto& [host, counts] : counts_by_host) {
+  std::set<std::string_view> sides;
+  for (auto& [side, counts] : counts_by_side) {
     if (total_counts[MemberRole::kServiceCard] - counts[MemberRole::kServiceCard] < 2 ||
         total_counts[MemberRole::kInterfaceCard] == counts[MemberRole::kInterfaceCard]) {
-      hosts.insert(host);
+      sides.insert(side);
     }
   }
-  return hosts;
+  return sides;
 }
 
-/// Returns whether a service card outside the hosts of two cards can copy records between them.
-bool has_third_service_host(const MemberTable& members, const Member& first, const Member& second) {
+/// Returns whether a service card outside the sides of two cards can copy records between them.
+bool has_third_service_side(const MemberTable& members, const Member& first, const Member& second,
+                            SideGetter get_side) {
   return std::ranges::any_of(members.get_members(), [&](const Member& card) {
     return card.role == MemberRole::kServiceCard && card.state != MemberState::kDead &&
-           card.address.host != first.address.host && card.address.host != second.address.host;
+           get_side(card) != get_side(first) && get_side(card) != get_side(second);
   });
+}
+
+struct Sides {
+  SideGetter get_side;
+  std::set<std::string_view> suspected_sides;
+  std::set<std::string_view> sole_holder_sides;
+  std::set<std::string_view> required_sides;
+};
+
+Sides classify_sides(const MemberTable& members, const AssignmentTable& assignments,
+                     const std::set<NodeId>& new_suspects, SideGetter get_side) {
+  Sides sides{get_side, list_sides_with_link_suspects(members, new_suspects, get_side),
+              list_sole_holder_sides(assignments, members, get_side),
+              list_required_sides(members, get_side)};
+  sides.required_sides.insert(sides.sole_holder_sides.begin(), sides.sole_holder_sides.end());
+  return sides;
 }
 
 std::optional<LinkSuspect> select_next_suspect(const std::vector<FailedLink>& links,
@@ -122,37 +146,36 @@ std::optional<LinkSuspect> select_next_suspect(const std::vector<FailedLink>& li
   };
   const std::set<NodeId> last_copy_holders =
       list_last_copy_holders(assignments, members, new_suspects);
-  const std::set<std::string_view> suspected_hosts =
-      list_hosts_with_link_suspects(members, new_suspects);
-  const std::set<std::string_view> sole_holder_hosts = list_sole_holder_hosts(assignments, members);
-  std::set<std::string_view> required_hosts = list_required_hosts(members);
-  required_hosts.insert(sole_holder_hosts.begin(), sole_holder_hosts.end());
+  const Sides hosts = classify_sides(members, assignments, new_suspects, get_host);
+  const Sides domains = classify_sides(members, assignments, new_suspects, get_domain);
   const auto is_required = [&](const Member& member) {
     return member.role == MemberRole::kServiceCard && reachable_counts[member.role] <= 2;
   };
   const auto is_spared = [&](const Member& member, const Member& peer, bool is_lasting) {
-    // Failed links to several hosts show that the fault is the card's own.
-    if (member.address.host == peer.address.host ||
+    const Sides& sides = get_separation(member, peer) == Separation::kOtherDomain ? domains : hosts;
+    const SideGetter get_side = sides.get_side;
+    // Failed links to several sides show that the fault is the card's own.
+    if (get_side(member) == get_side(peer) ||
         std::ranges::any_of(neighbours[member.node_id], [&](NodeId node) {
-          return members.find_member(node)->address.host != peer.address.host;
+          return get_side(*members.find_member(node)) != get_side(peer);
         })) {
       return false;
     }
     if (member.role == MemberRole::kInterfaceCard && reachable_counts[member.role] == 1 &&
-        required_hosts.contains(member.address.host) &&
-        !required_hosts.contains(peer.address.host)) {
+        sides.required_sides.contains(get_side(member)) &&
+        !sides.required_sides.contains(get_side(peer))) {
       return true;
     }
-    const auto has_one_end = [&](const std::set<std::string_view>& hosts) {
-      return hosts.contains(member.address.host) != hosts.contains(peer.address.host);
+    const auto has_one_end = [&](const std::set<std::string_view>& names) {
+      return names.contains(get_side(member)) != names.contains(get_side(peer));
     };
-    if (has_one_end(sole_holder_hosts) && has_one_end(required_hosts) && !is_required(peer) &&
-        !has_third_service_host(members, member, peer)) {
-      return sole_holder_hosts.contains(member.address.host);
+    if (has_one_end(sides.sole_holder_sides) && has_one_end(sides.required_sides) &&
+        !is_required(peer) && !has_third_service_side(members, member, peer, get_side)) {
+      return sides.sole_holder_sides.contains(get_side(member));
     }
     const auto get_side_rank = [&](const Member& card) {
-      return std::pair(!required_hosts.contains(card.address.host),
-                       suspected_hosts.contains(card.address.host));
+      return std::pair(!sides.required_sides.contains(get_side(card)),
+                       sides.suspected_sides.contains(get_side(card)));
     };
     const bool has_last_copy = last_copy_holders.contains(member.node_id);
     if (has_last_copy != last_copy_holders.contains(peer.node_id) ||

@@ -1,6 +1,7 @@
 #include "controller/failure/quorum.h"
 
 #include <algorithm>
+#include <array>
 
 #include "controller/placement/assignment_summary.h"
 
@@ -27,6 +28,7 @@ std::set<NodeId> list_drained_cards(const ClusterState& state) {
 
 void HostTally::add_member(const Member& member, bool is_heard) {
   Host& host = hosts_[member.address.host];
+  host.member = &member;
   host.is_heard |= is_heard;
   host.has_controller |= member.role == MemberRole::kController;
   host.last_message_time =
@@ -36,49 +38,72 @@ void HostTally::add_member(const Member& member, bool is_heard) {
 }
 
 void HostTally::add_witness(const Member& member, bool is_heard) {
-  if (member.address.host == own_host_) {
-    return;
-  }
-  other_hosts_.insert(member.address.host);
-  if (is_heard) {
-    witness_time_ = std::max(witness_time_, peers_.get_record(member.node_id).last_message_time);
-  }
-}
-
-bool HostTally::has_single_host_failure() const {
-  const auto silent_host =
-      std::ranges::find_if(hosts_, [](const auto& item) { return !item.second.is_heard; });
-  if (silent_host == hosts_.end()) {
-    return false;
-  }
-  // Hosts that one cut silences together have sent their last heartbeats within this span.
-  const TimePoint failure_time =
-      silent_host->second.last_message_time + 2 * state_.get_settings().heartbeat_interval;
-  const auto survivor_count = std::ranges::count_if(hosts_, [&](const auto& item) {
-    return item.second.is_heard && item.second.last_message_time > failure_time;
-  });
-  return (other_hosts_.size() < 2 || witness_time_ > failure_time) &&
-         survivor_count + 1 == std::ssize(hosts_) && has_all_partitions_without(silent_nodes_);
-}
-
-bool HostTally::is_host_isolated() const {
-  int other_host_count = 0;
-  bool has_other_controller = false;
-  for (const auto& [name, other_host] : hosts_) {
-    if (name == own_host_) {
+  for (Outside* outside : {&other_hosts_, &other_domains_}) {
+    if (!is_outside(member, *outside)) {
       continue;
     }
-    if (other_host.is_heard) {
+    outside->side_names.insert(get_side_name(member, self_));
+    if (is_heard) {
+      outside->witness_time =
+          std::max(outside->witness_time, peers_.get_record(member.node_id).last_message_time);
+    }
+  }
+}
+
+bool HostTally::has_single_failure() const {
+  std::set<std::string_view> silent_sides;
+  TimePoint failure_time = TimePoint::min();
+  TimePoint survivor_time = TimePoint::max();
+  for (const auto& [name, host] : hosts_) {
+    if (host.is_heard) {
+      survivor_time = std::min(survivor_time, host.last_message_time);
+    } else {
+      silent_sides.insert(get_side_name(*host.member, self_));
+      failure_time = std::max(failure_time, host.last_message_time);
+    }
+  }
+  // Hosts that one cut silences together have sent their last heartbeats within this span.
+  failure_time += 2 * state_.get_settings().heartbeat_interval;
+  return silent_sides.size() == 1 && survivor_time > failure_time &&
+         (other_hosts_.side_names.size() < 2 || other_hosts_.witness_time > failure_time) &&
+         has_all_partitions_without(silent_nodes_);
+}
+
+bool HostTally::is_isolated() const {
+  return is_isolated(other_hosts_) || is_isolated(other_domains_);
+}
+
+bool HostTally::is_isolated(const Outside& outside) const {
+  std::set<std::string_view> side_names;
+  bool has_other_controller = false;
+  for (const auto& [name, host] : hosts_) {
+    if (!is_outside(*host.member, outside)) {
+      continue;
+    }
+    if (host.is_heard) {
       return false;
     }
-    ++other_host_count;
-    has_other_controller |= other_host.has_controller;
+    side_names.insert(get_side_name(*host.member, self_));
+    has_other_controller |= host.has_controller;
   }
-  return other_host_count >= 2 && has_other_controller && has_all_partitions_without(heard_nodes_);
+  return side_names.size() >= 2 && has_other_controller && has_all_partitions_without(heard_nodes_);
 }
 
 bool HostTally::may_be_cut_off() const {
-  return witness_time_ == TimePoint::min() && hosts_.size() > hosts_.count(own_host_);
+  return may_be_cut_off(other_hosts_) || may_be_cut_off(other_domains_);
+}
+
+bool HostTally::may_be_cut_off(const Outside& outside) const {
+  return outside.witness_time == TimePoint::min() &&
+         std::ranges::any_of(
+             hosts_, [&](const auto& item) { return is_outside(*item.second.member, outside); });
+}
+
+bool HostTally::is_cut_off() const {
+  return std::ranges::any_of(std::array{&other_hosts_, &other_domains_},
+                             [&](const Outside* outside) {
+                               return may_be_cut_off(*outside) && outside->side_names.size() >= 2;
+                             });
 }
 
 bool HostTally::has_all_partitions_without(const std::vector<NodeId>& nodes) const {

@@ -30,20 +30,37 @@ void ReportVerifier::handle_overdue_report(NodeId reporter, NodeId peer, bool is
   if (probe.includes_siblings) {
     proto::ControlMessage message;
     message.mutable_probe();  // Any reply shows that the host is up.
-    channel_.send_message(list_remote_siblings(peer), message);
+    channel_.send_message(list_probed_siblings(peer), message);
   }
 }
 
-std::vector<NodeId> ReportVerifier::list_remote_siblings(NodeId node) const {
-  const std::string& host = state_.find_member(node)->address.host;
+std::vector<NodeId> ReportVerifier::list_remote_siblings(NodeId node,
+                                                         Separation max_separation) const {
+  const Member& card = *state_.find_member(node);
   std::vector<NodeId> siblings;
-  if (host != state_.find_member(self_)->address.host) {
+  if (get_separation(card, *state_.find_member(self_)) > max_separation) {
     for (const Member& member : state_.get_members()) {
-      if (member.address.host == host && member.node_id != node &&
+      if (get_separation(card, member) <= max_separation && member.node_id != node &&
           member.role != MemberRole::kController && member.is_reachable()) {
         siblings.push_back(member.node_id);
       }
     }
+  }
+  return siblings;
+}
+
+/// Of each other host in the domain of `node`, it has only the card that was heard last.
+std::vector<NodeId> ReportVerifier::list_probed_siblings(NodeId node) const {
+  std::map<std::string_view, std::pair<TimePoint, NodeId>> last_heard_cards;
+  for (const NodeId sibling : list_remote_siblings(node, Separation::kOtherHost)) {
+    const std::pair card(peers_.get_record(sibling).last_message_time, sibling);
+    const auto entry = last_heard_cards.emplace(state_.find_member(sibling)->address.host, card);
+    entry.first->second = std::max(entry.first->second, card);
+  }
+  last_heard_cards.erase(state_.find_member(node)->address.host);
+  std::vector<NodeId> siblings = list_remote_siblings(node, Separation::kSameHost);
+  for (const auto& [host, card] : last_heard_cards) {
+    siblings.push_back(card.second);
   }
   return siblings;
 }
@@ -56,7 +73,7 @@ bool ReportVerifier::reports_many_hosts(NodeId reporter) const {
        hosts.size() <= kMaxCredibleHostCount;
        ++link) {
     if (const Member* peer = state_.find_member(link->first.second)) {
-      hosts.insert(peer->address.host);
+      hosts.insert(get_side_name(*peer, *state_.find_member(reporter)));
     }
   }
   return hosts.size() > kMaxCredibleHostCount;
@@ -233,9 +250,12 @@ void ReportVerifier::find_unanswered_probes(const MemberTable& members, TimePoin
   };
   for (const auto& [nodes, link] : links_) {
     const auto [reporter, peer] = nodes;
-    // A cut of the leader's host explains any unanswered probe, unless a third host confirms it.
+    // A cut of the leader's host or domain explains any unanswered probe, unless a card outside it
+    // confirms the failure.
     if (host_monitor_.was_cut_off(self_, now) &&
-        (state_.find_member(reporter)->address.host == state_.find_member(self_)->address.host ||
+        ((get_separation(*state_.find_member(reporter), *state_.find_member(self_)) !=
+              Separation::kOtherDomain &&
+          host_monitor_.was_cut_off(reporter, now)) ||
          replies_.at(reporter).last_time < link.first_report_time || is_unanswered(reporter))) {
       continue;
     }
@@ -259,23 +279,26 @@ void ReportVerifier::find_unanswered_probes(const MemberTable& members, TimePoin
   }
 }
 
-// One entry for a whole host keeps the repair from placing new replicas on its other cards.
+// One entry for a whole host or domain keeps the repair from placing new replicas on its other
+// cards.
 void ReportVerifier::find_silent_siblings(NodeId node, const MemberTable& members,
                                           Suspicions& suspicions) const {
   const TimePoint failure_time =
       probes_.at(node).send_time - state_.get_settings().suspicion_timeout / 2;
-  const std::vector<NodeId> siblings = list_remote_siblings(node);
   const auto is_silent = [&](NodeId sibling) {
     return peers_.get_record(sibling).last_message_time < failure_time;
   };
-  if (!probes_.at(node).includes_siblings ||
-      !std::all_of(siblings.begin(), siblings.end(), is_silent)) {
-    return;
-  }
-  for (const NodeId sibling : siblings) {
-    if (members.is_reachable(sibling)) {
-      suspicions.insert(
-          {sibling, {SuspicionCause::kUnansweredProbe, "no card of its host answered a probe"}});
+  for (const auto& [separation, reason] :
+       {std::pair(Separation::kSameHost, "no card of its host answered a probe"),
+        {Separation::kOtherHost, "no host of its failure domain answered a probe"}}) {
+    const std::vector<NodeId> siblings = list_remote_siblings(node, separation);
+    if (!probes_.at(node).includes_siblings || !std::ranges::all_of(siblings, is_silent)) {
+      return;
+    }
+    for (const NodeId sibling : siblings) {
+      if (members.is_reachable(sibling)) {
+        suspicions.try_emplace(sibling, Suspicion{SuspicionCause::kUnansweredProbe, reason});
+      }
     }
   }
 }
@@ -287,23 +310,26 @@ bool ReportVerifier::has_stalled(NodeId node, TimePoint now) {
          (probe != probes_.end() && now - probe->second.send_time > timeouts_.get_response_limit());
 }
 
-ReportVerifier::HostPair ReportVerifier::get_host_pair(NodeId first, NodeId second) const {
-  return std::minmax(state_.find_member(first)->address.host,
-                     state_.find_member(second)->address.host);
+ReportVerifier::SidePair ReportVerifier::get_side_pair(NodeId first, NodeId second) const {
+  return std::minmax(get_node_side(first, second), get_node_side(second, first));
+}
+
+const std::string& ReportVerifier::get_node_side(NodeId node, NodeId peer) const {
+  return get_side_name(*state_.find_member(node), *state_.find_member(peer));
 }
 
 bool ReportVerifier::is_behind_cut(NodeId reporter, NodeId peer) const {
-  const auto cut = cuts_.find(get_host_pair(reporter, peer));
-  return cut != cuts_.end() && cut->second.suspected_host == state_.find_member(peer)->address.host;
+  const auto cut = cuts_.find(get_side_pair(reporter, peer));
+  return cut != cuts_.end() && cut->second.suspected_side == get_node_side(peer, reporter);
 }
 
 void ReportVerifier::record_cut(const LinkSuspect& suspect, TimePoint now) {
-  const HostPair hosts = get_host_pair(suspect.node, suspect.unreachable_peers.front());
-  if (hosts.first != hosts.second && !state_.find_member(suspect.node)->is_embedded() &&
+  const SidePair sides = get_side_pair(suspect.node, suspect.unreachable_peers.front());
+  if (sides.first != sides.second && !state_.find_member(suspect.node)->is_embedded() &&
       std::ranges::all_of(suspect.unreachable_peers, [&](NodeId peer) {
-        return get_host_pair(suspect.node, peer) == hosts;
+        return get_side_pair(suspect.node, peer) == sides;
       })) {
-    cuts_[hosts] = {now, state_.find_member(suspect.node)->address.host};
+    cuts_[sides] = {now, get_node_side(suspect.node, suspect.unreachable_peers.front())};
   }
 }
 
@@ -321,7 +347,7 @@ void ReportVerifier::find_failed_links(const MemberTable& members, TimePoint now
                                 (has_stalled(nodes.first, now) || has_stalled(nodes.second, now) ||
                                  is_slow(nodes.second));
       Duration timeout =
-          timeouts_.get_link_timeout(cuts_.contains(get_host_pair(nodes.first, nodes.second)));
+          timeouts_.get_link_timeout(cuts_.contains(get_side_pair(nodes.first, nodes.second)));
       // An overloaded service card must not move all embedded cards' packets to a few standalone
       // ones. See journal/embedded-steering.md.
       if (members.find_member(nodes.first)->is_embedded()) {

@@ -58,7 +58,7 @@ class ReportVerifier {
 
  private:
   /// In ascending order.
-  using HostPair = std::pair<std::string, std::string>;
+  using SidePair = std::pair<std::string, std::string>;
   struct Probe {
     std::uint64_t id = 0;
     TimePoint send_time;
@@ -82,7 +82,7 @@ class ReportVerifier {
   /// The latest suspicion of a card for its links between two hosts alone.
   struct Cut {
     TimePoint time;
-    std::string suspected_host;
+    std::string suspected_side;
   };
   struct Replies {
     TimePoint last_time = TimePoint::min();
@@ -93,8 +93,9 @@ class ReportVerifier {
   };
 
   Probe& start_probe(NodeId node, TimePoint now);
-  /// Returns the other unsuspected cards of the host of `node`, unless this controller is there.
-  std::vector<NodeId> list_remote_siblings(NodeId node) const;
+  /// Returns the other unsuspected cards within `max_separation` of `node`, unless the leader is.
+  std::vector<NodeId> list_remote_siblings(NodeId node, Separation max_separation) const;
+  std::vector<NodeId> list_probed_siblings(NodeId node) const;
   /// Returns whether `reporter` has overdue links to so many hosts that its own is the likely
   /// cause.
   bool reports_many_hosts(NodeId reporter) const;
@@ -108,7 +109,9 @@ class ReportVerifier {
   void update_deadline(NodeId node, Probe& probe, TimePoint now);
   void find_silent_siblings(NodeId node, const MemberTable& members, Suspicions& suspicions) const;
   bool has_stalled(NodeId node, TimePoint now);
-  HostPair get_host_pair(NodeId first, NodeId second) const;
+  /// Returns the two results of get_side_name(), in order.
+  SidePair get_side_pair(NodeId first, NodeId second) const;
+  const std::string& get_node_side(NodeId node, NodeId peer) const;
   void record_cut(const LinkSuspect& suspect, TimePoint now);
 
   NodeId self_;
@@ -129,7 +132,7 @@ class ReportVerifier {
   std::uint64_t last_probe_id_ = 0;
   /// By (reporter, peer).
   std::map<std::pair<NodeId, NodeId>, OverdueLink> links_;
-  std::map<HostPair, Cut> cuts_;
+  std::map<SidePair, Cut> cuts_;
 };
 
 }  // namespace flowring

@@ -5,6 +5,7 @@
 
 #include <fmt/format.h>
 
+#include "controller/membership/failure_domains.h"
 #include "controller/placement/target_map.h"
 
 namespace flowring {
@@ -17,7 +18,9 @@ MemberTable collect_members(const ControllerConfig& config, const ClusterState& 
   for (const PeerRecord* joiner : peers.list_joiners(now)) {
     if (joiner->join_request->card_id != config.member.card_id &&
         joiner->is_ready_to_join(get_start_sets(config, state))) {
-      members.update_member(*joiner->join_request);
+      for (Member& update : list_join_updates(*joiner->join_request, members)) {
+        members.update_member(std::move(update));
+      }
     }
   }
   return members;

@@ -3,9 +3,18 @@
 #include <algorithm>
 
 #include "controller/failure/quorum.h"
+#include "controller/membership/failure_domains.h"
 
 namespace flowring {
 namespace {
+
+/// The log has the current failure domain, which the configuration may predate.
+Member describe_self(const MemberConfig& config, const ClusterState& state) {
+  const Member* member = state.find_member(config.node_id);
+  return member != nullptr
+             ? *member
+             : list_join_updates(make_member(config), state.get_member_table()).back();
+}
 
 /// Counts the members that agree: among all live cards, among the unsuspected ones, and by host.
 class MemberTally {
@@ -14,7 +23,8 @@ class MemberTally {
       : config_(config),
         peers_(peers),
         drained_cards_(list_drained_cards(state)),
-        hosts_(state, peers, config.address.host) {}
+        self_(describe_self(config, state)),
+        hosts_(state, peers, self_) {}
 
   void add_member(const Member& member, bool agrees) {
     if (member.state == MemberState::kDead || peers_.get_record(member.node_id).has_exited ||
@@ -41,8 +51,8 @@ class MemberTally {
 
   bool has_agreement() const { return has_agreement_; }
   bool has_quorum() const {
-    return reachable_majority_ >= 0 || live_majority_ > 0 ? !hosts_.is_host_isolated()
-                                                          : hosts_.has_single_host_failure();
+    return reachable_majority_ >= 0 || live_majority_ > 0 ? !hosts_.is_isolated()
+                                                          : hosts_.has_single_failure();
   }
   bool is_unanimous() const { return is_unanimous_; }
 
@@ -50,6 +60,7 @@ class MemberTally {
   const MemberConfig& config_;
   const PeerRecordTable& peers_;
   const std::set<NodeId> drained_cards_;
+  const Member self_;
   HostTally hosts_;
   /// The cards that agree, less those that do not.
   int live_majority_ = 0;

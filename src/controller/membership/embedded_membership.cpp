@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <set>
 
+#include "controller/membership/failure_domains.h"
+
 namespace flowring {
 
 void EmbeddedMembership::add_changes(EntryBuilder& builder, bool has_admin_command, TimePoint now) {
@@ -51,7 +53,9 @@ void EmbeddedMembership::admit_joiners(EntryBuilder& builder, TimePoint now) {
     while (!used_ids.insert(member.card_id).second) {
       ++member.card_id;
     }
-    builder.update_member(std::move(member));
+    for (Member& update : list_join_updates(std::move(member), builder.get_members())) {
+      builder.update_member(std::move(update));
+    }
     last_change_time_ = now;
   }
 }

@@ -5,6 +5,8 @@
 
 #include <fmt/core.h>
 
+#include "controller/membership/failure_domains.h"
+
 namespace flowring {
 namespace {
 
@@ -106,7 +108,9 @@ void Membership::admit_joiners(EntryBuilder& builder, TimePoint now) const {
       inherit_commands(*predecessor, joiner->is_restart, member);
       member.replaces_lost_card = predecessor->state != MemberState::kDead;
     }
-    builder.update_member(std::move(member));
+    for (Member& update : list_join_updates(std::move(member), builder.get_members())) {
+      builder.update_member(std::move(update));
+    }
     ++snapshot_count;
   }
 }

@@ -72,18 +72,20 @@ std::uint32_t count_unreachable_partitions(const AssignmentTable& assignments,
   return count;
 }
 
-std::uint32_t count_same_host_partitions(const ClusterState& state) {
+std::uint32_t count_unseparated_partitions(const ClusterState& state, Separation separation) {
   std::uint32_t count = 0;
   for (const auto& [range, assignment] : state.get_assignments().get_runs()) {
-    boost::container::static_vector<std::string_view, 3> hosts;
-    const auto add_host = [&](const Copy& copy) {
+    boost::container::static_vector<const Member*, 3> holders;
+    const auto add_holder = [&](const Copy& copy) {
       if (is_usable_copy(state.get_member_table(), copy)) {
-        hosts.push_back(state.find_member(copy.holder)->address.host);
+        holders.push_back(state.find_member(copy.holder));
       }
     };
-    add_host(assignment.owner);
-    std::for_each(assignment.replicas.begin(), assignment.replicas.end(), add_host);
-    if (std::adjacent_find(hosts.begin(), hosts.end(), std::not_equal_to()) == hosts.end()) {
+    add_holder(assignment.owner);
+    std::for_each(assignment.replicas.begin(), assignment.replicas.end(), add_holder);
+    if (std::ranges::none_of(holders, [&](const Member* holder) {
+          return get_separation(*holder, *holders.front()) >= separation;
+        })) {
       count += range.end - range.begin;
     }
   }

@@ -49,7 +49,7 @@ bool is_unreachable(const Assignment& assignment, const MemberTable& members);
 std::uint32_t count_unreachable_partitions(const AssignmentTable& assignments,
                                            const MemberTable& members);
 
-/// Counts the partitions that lack usable live copies on two hosts.
-std::uint32_t count_same_host_partitions(const ClusterState& state);
+/// Counts the partitions that lack two usable live copies that are at least `separation` apart.
+std::uint32_t count_unseparated_partitions(const ClusterState& state, Separation separation);
 
 }  // namespace flowring

@@ -1,42 +1,57 @@
 #include "controller/placement/backup_steps.h"
 
 #include <algorithm>
-#include <set>
-#include <string_view>
+#include <span>
+#include <vector>
 
 #include "controller/placement/move_steps.h"
 
 namespace flowring {
 namespace {
 
-const std::string& get_host(const Copy& copy, const MemberTable& members) {
-  return members.find_member(copy.holder)->address.host;
+/// Returns whether a single failure of a host or of a failure domain can take all of `holders` and
+/// spare `survivor`.
+bool can_fail_without(std::span<const NodeId> holders, NodeId survivor,
+                      const MemberTable& members) {
+  if (holders.empty()) {
+    return false;
+  }
+  const Member& first_holder = *members.find_member(holders.front());
+  const auto get_node_separation = [&](NodeId node) {
+    return get_separation(first_holder, *members.find_member(node));
+  };
+  return std::ranges::all_of(holders, [&](NodeId holder) {
+    return get_node_separation(holder) < get_node_separation(survivor);
+  });
 }
 
-/// Returns whether `copy` is complete, and all live copies except it share one other host.
+/// Returns whether `copy` is complete, and all live copies except it share one other host or
+/// domain.
 bool can_serve_as_backup(const Copy& copy, const Assignment& assignment,
                          const MemberTable& members) {
   if (!copy.is_complete || members.find_member(copy.holder)->state != MemberState::kActive) {
     return false;
   }
-  const std::string& owner_host = get_host(assignment.owner, members);
-  return get_host(copy, members) != owner_host &&
-         std::ranges::all_of(assignment.replicas, [&](const Copy& replica) {
-           return replica == copy || get_host(replica, members) == owner_host;
-         });
+  boost::container::static_vector<NodeId, 3> holders{assignment.owner.holder};
+  for (const Copy& replica : assignment.replicas) {
+    if (replica != copy) {
+      holders.push_back(replica.holder);
+    }
+  }
+  return can_fail_without({holders.data(), holders.size()}, copy.holder, members);
 }
 
-/// Returns whether the dead copies that outlasted `candidate` were all on one other host.
-bool is_outlasted_by_one_host(const RetiredCopy& candidate, const Assignment& assignment,
-                              const MemberTable& members) {
-  std::set<std::string_view> hosts;
+/// Returns whether the dead copies that outlasted `candidate` shared one other host or domain.
+bool is_outlasted_by_one_failure(const RetiredCopy& candidate, const Assignment& assignment,
+                                 const MemberTable& members) {
+  std::vector<NodeId> holders;
   for (const RetiredCopy& retired : assignment.retired_copies) {
     if (retired.retired_version > candidate.retired_version &&
         members.is_confirmed_dead(retired.copy.holder)) {
-      hosts.insert(get_host(retired.copy, members));
+      holders.push_back(retired.copy.holder);
     }
   }
-  return hosts.size() == 1 && !hosts.contains(get_host(candidate.copy, members));
+  return can_fail_without(holders, candidate.copy.holder, members);
 }
 
 }  // namespace
@@ -64,7 +79,7 @@ NodeId select_restoration_source(const Assignment& assignment, const MemberTable
   NodeId source = has_survived(assignment.backup) ? assignment.backup.holder : kNoNode;
   // The host can also fail before the repair has ended.
   for (const RetiredCopy& retired : assignment.retired_copies) {
-    if (has_survived(retired.copy) && is_outlasted_by_one_host(retired, assignment, members)) {
+    if (has_survived(retired.copy) && is_outlasted_by_one_failure(retired, assignment, members)) {
       source = retired.copy.holder;
     }
   }

@@ -123,19 +123,24 @@ class MovePlanner {
     return {StepKind::kAddReplica, {}, needs_owner ? target.owner : target.replica};
   }
 
-  /// Leaves both copies on one host only if they are the target. The ring has separated the target
-  /// replica from the target owner, and not from any other.
+  /// Leaves both copies on one host, or in one failure domain, only if they are the target. The
+  /// ring has separated the target replica from the target owner, and not from any other.
   NodeId select_surplus_replica(const Assignment& assignment, const TargetRun& target) const {
-    const std::string& owner_host = state_.find_member(assignment.owner.holder)->address.host;
+    const Copy& first = assignment.replicas.front();
+    const Copy& second = assignment.replicas.back();
+    const auto get_copy_separation = [&](const Copy& copy) {
+      return get_separation(*state_.find_member(copy.holder),
+                            *state_.find_member(assignment.owner.holder));
+    };
+    const Separation best_separation =
+        std::max({get_copy_separation(first), get_copy_separation(second), Separation::kOtherHost});
     const auto get_rank = [&](const Copy& copy) {
       const Member& member = *state_.find_member(copy.holder);
-      const bool is_separated = member.address.host != owner_host;
+      const bool is_separated = get_copy_separation(copy) == best_separation;
       const bool is_target = copy.holder == target.replica;
       return std::tuple(is_target && (is_separated || assignment.owner.holder == target.owner),
                         copy.is_complete, is_separated, is_target, member.is_available());
     };
-    const Copy& first = assignment.replicas.front();
-    const Copy& second = assignment.replicas.back();
     return get_rank(first) < get_rank(second) ? first.holder : second.holder;
   }
 

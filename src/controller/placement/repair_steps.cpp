@@ -59,10 +59,10 @@ class RepairPlanner {
 
   NodeId select_best_card(NodeId owner, std::span<const NodeId> candidates,
                           std::size_t first_index) const {
-    const std::string& owner_host = members_.find_member(owner)->address.host;
+    const Member& owner_member = *members_.find_member(owner);
     const auto get_rank = [&](NodeId node) {
       const Member& member = *members_.find_member(node);
-      return std::tuple(member.is_available(), member.address.host != owner_host);
+      return std::tuple(member.is_available(), get_separation(member, owner_member));
     };
     NodeId best = kNoNode;
     for (std::size_t offset = 0; offset < candidates.size(); ++offset) {

@@ -47,6 +47,8 @@ std::uint64_t compute_input_hash(std::vector<RingCard> cards, const Settings& se
   std::string text = std::to_string(settings.virtual_node_count);
   for (const RingCard& card : cards) {
     text += fmt::format("\n{} {} {}", card.id, card.weight, card.host);
+    // The stored hash of a cluster without failure domains stays valid.
+    text += card.failure_domain == card.host ? "" : " " + card.failure_domain;
   }
   return compute_stable_hash(text);
 }

@@ -40,7 +40,7 @@ void TargetMap::update_targets(const MemberTable& members, const std::vector<Tok
     return;
   }
   const auto get_plan_inputs = [](const Member& card) {
-    return std::tuple(card.node_id, card.state, card.weight);
+    return std::tuple(card.node_id, card.state, card.weight, card.failure_domain);
   };
   if (tokens != tokens_ ||
       !std::ranges::equal(service_cards, service_cards_, {}, get_plan_inputs, get_plan_inputs)) {

@@ -62,7 +62,7 @@ inline PartitionRange intersect_ranges(PartitionRange first, PartitionRange seco
 std::vector<Member> list_service_cards(const MemberTable& members);
 
 inline RingCard make_ring_card(const Member& member) {
-  return {member.card_id, member.address.host, member.weight};
+  return {member.card_id, member.address.host, member.weight, member.get_failure_domain()};
 }
 
 }  // namespace flowring

@@ -12,10 +12,17 @@ void FaultInjector::schedule_faults(Duration mean_interval,
   });
 }
 
+void FaultInjector::enable_domain_faults() {
+  if (cluster_.config.failure_domain_count != 0) {
+    enabled_injectors_.insert(enabled_injectors_.end(), 4, &FaultInjector::fail_domain);
+  }
+}
+
 void FaultInjector::start_single_faults() {
   enabled_injectors_ = {&FaultInjector::crash_member,   &FaultInjector::pause_member,
                         &FaultInjector::isolate_member, &FaultInjector::cut_link,
                         &FaultInjector::suspect_member, &FaultInjector::cut_host};
+  enable_domain_faults();
   schedule_faults(30ms, [this] {
     const ClusterState& state = cluster_.get_state();
     const auto members = cluster_.list_live_members();
@@ -79,6 +86,7 @@ void FaultInjector::start_concurrent_faults() {
                                 random_.draw_element(std::array{0, 0, 1, 3}), injector);
     }
   }
+  enable_domain_faults();
   avoids_loss_ = random_.draw_boolean(0.6);
   max_duration_ = random_.draw_element(std::array{60ms, 250ms, 800ms});
   trigger_probability_ = random_.draw_element(std::array{0.0, 0.2, 0.6});

@@ -34,12 +34,15 @@ class FaultInjector {
   MemberProcess& draw_target();
   std::vector<Process*> list_processes() const;
   bool can_crash(const MemberProcess& target) const;
+  bool can_survive_loss(const std::string& failure_domain) const;
+  void enable_domain_faults();
 
   void crash_member(MemberProcess& target);
   void replace_member(MemberProcess& target);
   void pause_member(MemberProcess& target);
   void pause_client(MemberProcess& target);
   void fail_host(MemberProcess& target);
+  void fail_domain(MemberProcess& target);
   void isolate_member(MemberProcess& target);
   void cut_host(MemberProcess& target);
   void cut_link(MemberProcess& target);

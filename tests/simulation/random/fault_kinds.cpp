@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include "controller/placement/assignment_summary.h"
 #include "simulation/checks/card_state.h"
 #include "simulation/random/fault_injector.h"
 #include "simulation/runtime/uneven_cut.h"
@@ -72,6 +73,50 @@ void FaultInjector::fail_host(MemberProcess& target) {
       is_crash ? crash_member(*member) : pause_member(*member);
     }
   }
+}
+
+/// The short `max_hold` of a run does not cover an election before the failover.
+bool FaultInjector::can_survive_loss(const std::string& failure_domain) const {
+  const ClusterState& state = cluster_.get_state();
+  const auto count_survivors = [&](MemberRole role) {
+    return std::ranges::count_if(state.get_members(), [&](const Member& card) {
+      return card.role == role && card.is_available() &&
+             card.get_failure_domain() != failure_domain;
+    });
+  };
+  return count_unseparated_partitions(state, Separation::kOtherDomain) == 0 &&
+         count_survivors(MemberRole::kServiceCard) >= 2 &&
+         count_survivors(MemberRole::kInterfaceCard) >= 1 &&
+         state.find_member(state.get_leader())->get_failure_domain() != failure_domain;
+}
+
+/// Crashes or isolates every member in the failure domain of `target` at once.
+void FaultInjector::fail_domain(MemberProcess& target) {
+  const ClusterState& state = cluster_.get_state();
+  const Member* target_member = state.find_member(target.node_id);
+  if (target_member == nullptr || (!simulation_.expectations.allows_unavailability &&
+                                   !can_survive_loss(target_member->get_failure_domain()))) {
+    return;
+  }
+  std::vector<MemberProcess*> processes = cluster_.list_live_members();
+  std::erase_if(processes, [&](const MemberProcess* process) {
+    const Member* member = state.find_member(process->node_id);
+    return member == nullptr || get_separation(*member, *target_member) == Separation::kOtherDomain;
+  });
+  if (random_.draw_boolean(0.5) && can_crash(target)) {
+    environment_.count_probe("domain_crash");
+    for (MemberProcess* process : processes) {
+      process->crash_process(false);
+      schedule_end([this, process] { cluster_.start_member(process->get_config().card_id); });
+    }
+    return;
+  }
+  environment_.count_probe("domain_isolation");
+  std::set<std::uint16_t> ports;
+  for (const MemberProcess* process : processes) {
+    ports.insert(process->address.port);
+  }
+  isolate_ports(ports);
 }
 
 void FaultInjector::add_temporary_cut(const std::string& description, Network::Cut cut) {

@@ -49,6 +49,23 @@ ClusterConfig draw_cluster_config(Random& random, Profile profile) {
   return config;
 }
 
+/// Chooses two sites or three racks, whose sizes may differ.
+void draw_failure_domains(Random& random, ClusterConfig& config) {
+  config.failure_domain_count = random.draw_integer(2, 3);
+  config.host_count = random.draw_integer(config.failure_domain_count + 1, 6);
+  config.service_card_count = random.draw_integer(5, 8);
+  config.interface_card_count = 3;
+  config.has_witness_host = config.controller_count == 3 && config.failure_domain_count == 2;
+}
+
+/// A restart of any process of the host reverts the change.
+void move_random_host(Cluster& cluster) {
+  Random& random = cluster.environment.random;
+  cluster.submit_command(SetFailureDomainCommand{
+      cluster.make_address(random.draw_integer(1, cluster.config.host_count)).host,
+      fmt::format("domain{}", random.draw_integer(0, cluster.config.failure_domain_count))});
+}
+
 void start_operator_command(Simulation& simulation, Profile profile) {
   Cluster& cluster = simulation.cluster;
   Random& random = simulation.environment.random;
@@ -134,7 +151,8 @@ void supervise_cluster(Simulation& simulation) {
 
 }  // namespace
 
-void run_random_simulation(Environment& environment, bool has_embedded_clients) {
+void run_random_simulation(Environment& environment, bool has_embedded_clients,
+                           bool has_failure_domains) {
   Random& random = environment.random;
   const auto profile =
       static_cast<Profile>(random.draw_element(std::array{0, 1, 1, 2, 2, 2, 3, 3, 3, 3, 3}));
@@ -147,6 +165,9 @@ void run_random_simulation(Environment& environment, bool has_embedded_clients) 
     config.embedded_client_mask = random.draw_integer(1, (1U << config.client_count) - 1);
     // With the first value, many faults outlast the membership of a silent embedded card.
     config.settings.dead_member_retention = random.draw_element(std::array{200ms, 1000ms});
+  }
+  if (has_failure_domains) {
+    draw_failure_domains(random, config);
   }
   environment.write_trace("profile={} partition_count={} lease_duration_ms={} stream_capacity={}",
                           static_cast<int>(profile), config.partition_count,
@@ -176,7 +197,11 @@ void run_random_simulation(Environment& environment, bool has_embedded_clients) 
   const TimePoint end_time = environment.get_time() + random.draw_duration(400ms, 1500ms);
   while (environment.get_time() < end_time) {
     environment.run_for(random.draw_duration({}, max_command_interval));
-    start_operator_command(simulation, profile);
+    if (has_failure_domains && random.draw_boolean(0.2)) {
+      move_random_host(simulation.cluster);
+    } else {
+      start_operator_command(simulation, profile);
+    }
   }
   faults.end_faults();
   if (profile == Profile::kConcurrentFaults) {

@@ -13,6 +13,8 @@ struct SeedOptions {
   int trace_level = 0;
   /// One or more clients of each seed steer their own packets.
   bool has_embedded_clients = false;
+  /// The hosts are in failure domains, which fail as a whole.
+  bool has_failure_domains = false;
 };
 
 struct SeedResults {

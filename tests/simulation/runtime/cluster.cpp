@@ -58,8 +58,16 @@ Cluster::Cluster(Environment& environment, const ClusterConfig& config)
 }
 
 NodeAddress Cluster::make_address(std::uint32_t port) const {
-  return {fmt::format("host{}", port % config.host_count), "192.0.2.1",
+  const bool is_witness =
+      config.has_witness_host && port == kFirstControllerId + config.controller_count - 1;
+  return {is_witness ? "witness" : fmt::format("host{}", port % config.host_count), "192.0.2.1",
           static_cast<std::uint16_t>(port)};
+}
+
+std::string Cluster::get_configured_domain(std::uint32_t port) const {
+  return config.failure_domain_count == 0 || make_address(port).host == "witness"
+             ? ""
+             : fmt::format("domain{}", port % config.host_count % config.failure_domain_count);
 }
 
 std::optional<EmbeddedCardConfig> Cluster::make_embedded_config(const Process& client) const {
@@ -80,6 +88,7 @@ MemberConfig Cluster::make_member_config(CardId card_id) const {
         card_id >= kFirstControllerId ? MemberRole::kController : MemberRole::kInterfaceCard;
   }
   member.address = make_address(card_id);
+  member.failure_domain = get_configured_domain(card_id);
   member.record_limit = config.record_limits[card_id % config.record_limits.size()];
   for (std::uint32_t index = 0; index < config.controller_count; ++index) {
     member.controller_addresses.push_back(make_address(kFirstControllerId + index));
@@ -166,7 +175,7 @@ std::vector<MemberProcess*> Cluster::list_live_members(std::optional<MemberRole>
 void Cluster::submit_command(const AdminCommand& command, const ResultHandler& handle_result) {
   if (const auto* removal = std::get_if<RemoveCardsCommand>(&command)) {
     removed_card_ids_.insert(removal->card_ids.begin(), removal->card_ids.end());
-    environment.write_trace("removing card {} with mode={}", removal->card_ids.front(),
+    environment.write_trace("removing cards {} with mode={}", fmt::join(removal->card_ids, ", "),
                             static_cast<int>(removal->mode));
   }
   environment.write_trace("command {} starts", command.index());

@@ -34,6 +34,10 @@ struct ClusterConfig {
   Settings settings = make_short_settings();
   NetworkConfig network = {};
   CpuCosts cpu_costs = {};
+  /// Host i is in domain i modulo this count. With 0, no host names a domain.
+  std::uint32_t failure_domain_count = 0;
+  /// The last controller runs on a host of its own, without cards.
+  bool has_witness_host = false;
 };
 
 /// Owns the members of one simulated cluster, and acts as its operator.
@@ -45,6 +49,8 @@ class Cluster {
   Cluster(Environment& environment, const ClusterConfig& config);
 
   NodeAddress make_address(std::uint32_t port) const;
+  /// Returns "" if the host of the process at `port` names no failure domain.
+  std::string get_configured_domain(std::uint32_t port) const;
   /// Returns nullopt unless `embedded_client_mask` selects `client`.
   std::optional<EmbeddedCardConfig> make_embedded_config(const Process& client) const;
   /// Starts a new incarnation. The previous one must have crashed.

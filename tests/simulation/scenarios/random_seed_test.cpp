@@ -54,6 +54,14 @@ TEST(RandomSeedTest, fixed_seeds_pass_with_embedded_clients) {
   EXPECT_THAT(results.failures, testing::IsEmpty());
 }
 
+TEST(RandomSeedTest, fixed_seeds_pass_with_failure_domains) {
+  SeedResults results =
+      run_seeds({.seed_count = kSeedCount / 2, .job_count = 2, .has_failure_domains = true});
+  EXPECT_THAT(results.failures, testing::IsEmpty());
+  EXPECT_GT(results.probe_counts["domain_crash"], 0);
+  EXPECT_GT(results.probe_counts["domain_isolation"], 0);
+}
+
 // See journal/bug-three-seeds-give-a-wrong-udp-verdict.md.
 TEST(RandomSeedTest, seeds_that_once_failed_pass) {
   for (const std::uint64_t seed :

@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 
 #include "admin/bridge_registry.h"
+#include "admin/monitoring/wait_reason.h"
 
 namespace flowring {
 namespace {
@@ -22,6 +23,8 @@ class HealthTest : public testing::Test {
     status_.service_cards[0].member.card_id = 7;
     for (MemberStatus& card : status_.service_cards) card.member.address.host = "edge";
     status_.interface_cards.resize(2);
+    for (MemberStatus& card : status_.interface_cards)
+      card.member.role = MemberRole::kInterfaceCard;
     EXPECT_EQ(describe_health(), "healthy");
   }
 
@@ -73,6 +76,91 @@ TEST_F(HealthTest, host_whose_failure_leaves_one_card_is_a_warning) {
   EXPECT_EQ(describe_hosts({"a", "b", "c"}), "healthy");
   EXPECT_EQ(describe_hosts({"a", "a", "b", "b"}), "healthy");
   EXPECT_THAT(describe_hosts({"a", "b"}), testing::Not(HasSubstr("single_card_outside_host")));
+}
+
+class DomainHealthTest : public HealthTest {
+ protected:
+  DomainHealthTest() {
+    status_.service_cards.clear();
+    status_.interface_cards.resize(1);
+    add_host(1, "east", 2);
+    add_host(2, "east", 2);
+    add_host(3, "west", 2);
+    add_host(4, "west", 2);
+    status_.interface_cards[0].member.address = status_.service_cards[0].member.address;
+    status_.interface_cards[0].member.failure_domain = "east";
+  }
+
+  static MemberStatus make_member(int host_number, const std::string& domain, MemberRole role) {
+    MemberStatus status;
+    status.member.role = role;
+    status.member.address = {fmt::format("host{}", host_number),
+                             fmt::format("192.0.2.{}", host_number)};
+    status.member.failure_domain = domain;
+    return status;
+  }
+
+  void add_host(int host_number, const std::string& domain, int card_count) {
+    status_.service_cards.insert(status_.service_cards.end(), card_count,
+                                 make_member(host_number, domain, MemberRole::kServiceCard));
+  }
+
+  void add_controller(int host_number, const std::string& domain) {
+    status_.controllers.push_back(make_member(host_number, domain, MemberRole::kController));
+    status_.store_endpoints.push_back(fmt::format("https://192.0.2.{}:7401", host_number));
+  }
+
+  void add_spread_controllers() {
+    add_controller(1, "east");
+    add_controller(3, "west");
+    add_controller(11, "");
+  }
+};
+
+TEST_F(DomainHealthTest, control_plane_must_survive_each_domain) {
+  add_controller(1, "east");
+  status_.store_endpoints.clear();
+  EXPECT_THAT(describe_health(), StartsWith("warning [controllers_in_one_domain] a failure of "
+                                            "failure domain east would leave no controller"));
+  status_.controllers.clear();
+  add_controller(1, "east");
+  add_controller(3, "west");
+  add_controller(4, "west");
+  EXPECT_THAT(describe_health(), StartsWith("warning [store_in_one_domain] a failure of failure "
+                                            "domain west would take 2 of 3 etcd members"));
+}
+
+TEST_F(DomainHealthTest, domain_with_most_of_the_weight_is_a_warning) {
+  add_spread_controllers();
+  add_host(3, "west", 1);
+  EXPECT_EQ(describe_health(), "healthy");
+  status_.service_cards.back().member.weight = 1.1;
+  EXPECT_THAT(describe_health(),
+              StartsWith("warning [domain_too_large] a failure of failure domain "
+                         "west would lose connections: it has 56.0%"));
+  status_.service_cards.erase(status_.service_cards.begin() + 1, status_.service_cards.begin() + 4);
+  EXPECT_THAT(describe_health(), StartsWith("warning [single_card_outside_domain]"));
+}
+
+TEST_F(DomainHealthTest, wait_names_the_hosts_that_could_end_it) {
+  EXPECT_EQ(describe_wait(status_), "");
+  status_.moving_partition_count = 3;
+  status_.rebalance_partition_count = 8;
+  EXPECT_EQ(describe_wait(status_), "3 of 8 partitions have yet to move");
+  status_.degraded_partition_count = status_.unreachable_partition_count = 9;
+  status_.service_cards.back().member.is_suspected = true;
+  EXPECT_THAT(describe_wait(status_), HasSubstr("`flowring card remove --force --host host4`"));
+}
+
+TEST(FailureDomainNameTest, only_plain_names_are_valid) {
+  for (const std::string& name :
+       std::vector<std::string>{"1", "eu-west.Rack_7", std::string(64, 'a')}) {
+    EXPECT_NO_THROW(check_failure_domain(name)) << name;
+  }
+  for (const std::string& name :
+       std::vector<std::string>{"", "-a", "a b", "a\n", "<b>", "\xff", std::string(65, 'a')}) {
+    EXPECT_THROW(check_failure_domain(name), std::invalid_argument) << name;
+  }
 }
 
 TEST_F(HealthTest, nearly_full_resources_and_slow_cards_are_warnings) {

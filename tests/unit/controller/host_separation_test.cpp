@@ -48,7 +48,8 @@ TEST_F(HostSeparationTest, incomplete_copy_on_another_host_separates_nothing) {
   }
   for (int step = 0; step < 10000 && count_exposed_partitions() != 0; ++step) {
     network_.run_for(1ms);
-    ASSERT_EQ(count_same_host_partitions(get_state()), count_exposed_partitions());
+    ASSERT_EQ(count_unseparated_partitions(get_state(), Separation::kOtherHost),
+              count_exposed_partitions());
   }
   EXPECT_EQ(get_status().same_host_partition_count, 0);
 }

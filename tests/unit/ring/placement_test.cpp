@@ -28,7 +28,7 @@ TEST_F(ExampleRingTest, ReplicaIsTheNextTokenOnAnotherHost) {
 }
 
 TEST_F(ExampleRingTest, TokenCanAllowASameHostReplica) {
-  tokens_[0].allows_same_host_replica = true;
+  tokens_[0].allows_same_domain_replica = true;
   EXPECT_EQ(place_partitions().partitions[7], (PartitionPlacement{1, 2}));
   EXPECT_EQ(place_partitions().same_host_partition_count, 2);
 }

@@ -17,12 +17,14 @@ function createState(state, card) {
   return createHtml("span", { class: `state ${getStateClass(card)}` }, state);
 }
 
+const createName = (name) => createHtml("span", { title: name }, name);
 const getP99 = (card, role) => (card.role === role ? computeQuantile([card], 0.99) : NaN);
 
 const COLUMNS = [
   ["Id", "", (card) => card.id, String],
   ["Role", "", (card) => card.role, String],
-  ["Host", "truncated", (card) => card.host, (host) => createHtml("span", { title: host }, host)],
+  ["Host", "truncated", (card) => card.host, createName],
+  ["Domain", "truncated", (card) => card.failure_domain, createName],
   ["State", "", (card) => card.state, createState],
   ["Packets/s", "number", (card) => card.packetRate, formatCount],
   ["Busy", "number", (card) => card.busyFraction, createMeter],
@@ -50,7 +52,8 @@ export class CardTable {
     this.#cards = cards;
     const query = getElement("filter").value.trim().toLowerCase();
     const matches = cards.filter((card) =>
-      String(card.id) === query || `${card.role} ${card.host} ${card.state}`.toLowerCase().includes(query));
+      String(card.id) === query ||
+      `${card.role} ${card.host} ${card.failure_domain} ${card.state}`.toLowerCase().includes(query));
     const rows = matches.sort((a, b) => this.#compareCards(a, b)).slice(0, MAX_ROW_COUNT).map((card) =>
       createHtml("tr", {}, ...COLUMNS.map(({ cellClass, getValue, formatValue }) =>
         createHtml("td", { class: cellClass }, formatValue(getValue(card), card)))));

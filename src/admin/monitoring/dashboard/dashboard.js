@@ -60,6 +60,10 @@ function showSummary() {
   const formatShare = (countKey, limitKey) => formatPercent(
     sumValues(serviceCards.map((card) => card[countKey])) / sumValues(serviceCards.map((card) => card[limitKey])));
   const hostCount = new Set(cards.map((card) => card.host)).size;
+  const domainCount = new Set(cards.map((card) => card.failure_domain)).size;
+  const domainText = cards.every((card) => card.failure_domain === card.host) ? "" :
+    ` in ${formatInteger(domainCount)} failure ${domainCount === 1 ? "domain" : "domains"} · ` +
+    `${formatInteger(cluster.same_domain_partition_count)} partitions in one domain`;
   const tiles = [
     ["Packets per second", formatCount(point.packetRate),
       `${formatCount(point.failureRate)} refused or timed out`],
@@ -72,7 +76,7 @@ function showSummary() {
     ["Replication lag p99", formatSeconds(point.lagP99), `p50 ${formatSeconds(point.lagP50)}`],
     ["Cards and controllers up",
       `${formatInteger(cards.filter((card) => !hasFailed(card)).length)} / ${formatInteger(cards.length)}`,
-      `on ${formatInteger(hostCount)} ${hostCount === 1 ? "host" : "hosts"}`],
+      `on ${formatInteger(hostCount)} ${hostCount === 1 ? "host" : "hosts"}${domainText}`],
   ];
   getElement("summary").replaceChildren(...tiles.map(([title, value, detail]) =>
     createHtml("section", {},
