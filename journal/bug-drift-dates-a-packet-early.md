@@ -1,5 +1,7 @@
 # Clock drift dates a packet before its record's expiry
 
+Superseded by [one expiry predicate](one-expiry-predicate.md): a record outlasts its timeout by `max_hold_ms`.
+
 **Open. Found by** simulator seed 4034 at 5c49562.
 
 **Symptom.** Without a fault, a reply that was submitted 31 ms after its record's expiry was accepted as `established`.

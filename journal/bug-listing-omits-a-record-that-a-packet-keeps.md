@@ -1,5 +1,7 @@
 # A listing can omit a record that a waiting packet then keeps
 
+Superseded by [one expiry predicate](one-expiry-predicate.md): a record outlasts its timeout by `max_hold_ms`.
+
 **Open. Found by** reading the code, and reproduced in the simulation.
 
 **Symptom.** A packet is submitted just before its record's expiry, and waits. A listing just after the expiry omits the record. The packet is then accepted, and the connection continues.

@@ -1,5 +1,7 @@
 # A packet could keep a record that expired just before its submission
 
+Superseded by [one expiry predicate](one-expiry-predicate.md): a record outlasts its timeout by `max_hold_ms`.
+
 **Found by** the simulator, whose seed 4680 failed before the fixes of re-sent packets changed the schedules.
 
 **Symptom.** A client with a pending packet had not polled for 20 ms, and submitted a packet 8 ms after its record's expiry. The packet was accepted.

@@ -1,5 +1,7 @@
 # A record expired while its packet waited
 
+Superseded by [one expiry predicate](one-expiry-predicate.md): a record outlasts its timeout by `max_hold_ms`.
+
 **Found by.** An independent check of recorded client histories.
 
 **How it showed.** Keepalives were submitted 700 ms before the idle timeout, while one card was paused. Half of 400 got `drop unknown`, and their connections ended.

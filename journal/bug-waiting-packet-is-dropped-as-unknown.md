@@ -1,5 +1,7 @@
 # A packet that was submitted in time was dropped as unknown
 
+Superseded by [one expiry predicate](one-expiry-predicate.md): a record outlasts its timeout by `max_hold_ms`.
+
 **Found by** an independent test of [the earlier fix](bug-record-expires-while-packet-waits.md), and by an independent check of client histories.
 
 **Symptoms.**

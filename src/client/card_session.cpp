@@ -43,18 +43,12 @@ bool CardSession::send_hello() {
       break;
     }
     ClientHeader& header = headers_[index];
-    header = batch.make_header(batch_indexes[index], *device_path_id, now);
+    header = batch.make_header(batch_indexes[index], *device_path_id);
     header.session_id = state_.session_id;
     header.batch_sequence = state_.next_batch_sequence + index;
     header.deadline_ns = deadline_ns;
     header.set_queueing_delay(polling_time - batch.queueing_start_time);
-    if (clock_.has_reading(now)) {
-      // The card corrects a time that is too late with `wait_ms`, except for the time in transit.
-      const auto lag = std::chrono::ceil<std::chrono::milliseconds>(
-          std::min<Duration>(clock_.get_max_lag(), std::chrono::milliseconds(UINT16_MAX)));
-      header.submission_ns = clock_.estimate_time_ns(batch.submission_time + lag);
-      header.clock_lag_ms = static_cast<std::uint16_t>(lag.count());
-    }
+    header.submission_ns = clock_.compute_deadline(batch.submission_time, now);
   }
   const auto get_part = [&](std::size_t part_index) {
     const std::size_t index = part_index / 2;
@@ -85,7 +79,7 @@ bool CardSession::apply_header(const SessionHeader& header, Duration polling_gap
   if (header.session_id != state_.session_id || has_exited()) {
     return false;
   }
-  clock_.record_reading(header.clock_ns, now, polling_gap);
+  clock_.record_reading(header.clock_ns, now);
   state_.is_closing = (header.header.flags & SessionHeader::kClosingFlag) != 0;
   const bool is_rejection = (header.header.flags & SessionHeader::kRejectedFlag) != 0;
   if (is_rejection) {

@@ -60,9 +60,8 @@ class EmbeddedCard final : public IngressSession,
                    const Descriptor<Address>* descriptors) {
     batch.session = this;
     ++batch_count_;
-    // Within submit(), `cycle_time_` precedes the submission, so the wait is negative.
     const ClientHeader header =
-        batch.make_header(batch_index, *device_path_ids_[batch.device_path_index], cycle_time_);
+        batch.make_header(batch_index, *device_path_ids_[batch.device_path_index]);
     router_.route_packets(std::span(descriptors, batch.count), 0, header, get_router_time());
   }
   std::size_t send_batches(std::span<const std::uint32_t> batch_indexes,

@@ -9,6 +9,7 @@
 #include "flowring/packet_result.h"
 #include "packet/batch_pool.h"
 #include "wire/client_messages.h"
+#include "wire/peer_clock.h"
 
 namespace flowring {
 
@@ -57,17 +58,13 @@ struct alignas(64) PacketBatch : StoredBatch {
   void prepare_resend();
 
   /// Returns the fields of its ClientHeader that every kind of card reads.
-  ClientHeader make_header(std::uint32_t batch_index, DevicePathId device_path_id,
-                           TimePoint now) const {
+  ClientHeader make_header(std::uint32_t batch_index, DevicePathId device_path_id) const {
     const std::uint8_t flags = is_ipv6() ? ClientHeader::kIpv6Flag : 0;
-    const std::int64_t wait_ms =
-        std::chrono::floor<std::chrono::milliseconds>(now - submission_time).count();
     return {.header = {.type = MessageType::kClientPackets, .flags = flags},
             .count = count,
             .device_path_id = device_path_id,
             .batch_id = batch_index,
-            .wait_ms =
-                static_cast<std::int32_t>(std::clamp<std::int64_t>(wait_ms, INT32_MIN, INT32_MAX)),
+            .submission_ns = to_clock_ns(submission_time),
             .first_send_delay_ms = is_resent ? get_first_send_delay_ms() : ClientHeader::kNotResent,
             .first_number = numbers.first,
             .number_mask = numbers.mask};
@@ -98,7 +95,7 @@ struct alignas(64) PacketBatch : StoredBatch {
   std::vector<std::uint64_t> run_ids;
   /// On the client's polling clock. Unique, so it also gives the submission order.
   Duration queueing_start_time{};
-  /// When the application submitted its packets, within 1 ms. No record is idle for them since.
+  /// When the application submitted its packets, within 1 ms.
   TimePoint submission_time;
   TimePoint first_send_time = TimePoint::max();
   PacketNumbers numbers;

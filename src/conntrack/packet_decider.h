@@ -56,14 +56,13 @@ template <typename Address>
 class PacketDecider {
  public:
   PacketDecider(const Request<Address>& request, const TrackerRules& rules, std::uint32_t now_ms,
-                DevicePathId path_id, Decision& decision, std::uint32_t wait_ms = 0)
+                DevicePathId path_id, Decision& decision)
       : key_(request.key),
         event_{request.get_kind(), request.is_reversed(), request.is_resent(), request.sequence,
                request.extension},
         is_authenticated_(kIsIpv6<Address> && request.is_authenticated),
         rules_(rules),
         now_ms_(now_ms),
-        submission_ms_(now_ms - wait_ms),
         path_id_(path_id),
         decision_(decision) {}
 
@@ -132,7 +131,7 @@ class PacketDecider {
       return false;
     }
     decision_.value = *existing;
-    decision_.has_expired = is_expired(key_, *existing, *rules_.timeouts, submission_ms_);
+    decision_.has_expired = is_expired(key_, *existing, *rules_.timeouts, now_ms_);
     const bool is_usable =
         !decision_.has_expired &&
         revalidate_value(key_, decision_.value, decision_.device_path_id, rules_);
@@ -391,7 +390,6 @@ class PacketDecider {
   const bool is_authenticated_;
   const TrackerRules& rules_;
   const std::uint32_t now_ms_;
-  const std::uint32_t submission_ms_;
   /// Of the packet.
   const DevicePathId path_id_;
   Decision& decision_;

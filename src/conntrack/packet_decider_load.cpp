@@ -58,7 +58,9 @@ void PacketDecider<Address>::store_loaded_record(const RecordValue* existing) {
     decision_.device_path_id = path_id;
     value.local_flags |= fin_flag != 0 ? 0 : loaded->local_flags;
     apply_listed_time(has_final_ack || fin_flag != 0 ? UINT32_MAX : listed_ms);
-  } else if (may_update && value.state == loaded->state && compute_extension_ms(listed_ms) > 0) {
+  } else if (may_update && value.state == loaded->state && record.timeout_s != 0 &&
+             compute_extension_ms(listed_ms) > 0) {
+    // A record is listed with 0 throughout its grace period, which a load must not restart.
     apply_listed_time(listed_ms);
     decision_.change = RecordChange::kWrite;
   }

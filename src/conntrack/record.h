@@ -153,7 +153,7 @@ struct RecordValue {
     local_flags |= kRestartedTimerFlag;
     last_seen_ms = deadline_ms - kDeadlineIdleMs;
   }
-  /// Makes the record count as expired even for a packet that has been waiting.
+  /// Makes the record count as expired under any timeout and grace period.
   void mark_expired(std::uint32_t now_ms) { set_deadline(now_ms - kDeadlineIdleMs / 16); }
 
   /// Rule 9: allows for acknowledgements that a failed owner applied without a write.

@@ -53,7 +53,7 @@ inline std::uint32_t get_state_timeout_ms(const FlowKey<Address>& key, const Rec
   return key.protocol == ip_protocol::kIcmpOf<Address> ? timeouts.icmp_ms : timeouts.other_ms;
 }
 
-/// Returns the idle time at which a live record expires.
+/// Returns the idle time at which the grace period of a live record begins.
 template <typename Address>
 inline std::uint32_t get_timeout_ms(const FlowKey<Address>& key, const RecordValue& value,
                                     const Timeouts& timeouts) {
@@ -72,10 +72,11 @@ inline std::int64_t compute_idle_ms(const RecordValue& value, std::uint32_t time
   return std::int64_t{time_ms - value.last_seen_ms + kMaxLeadMs} - kMaxLeadMs;
 }
 
+/// Rule 4: the one test of expiry, for packets, listings and the sweep. `now_ms` is of the owner.
 template <typename Address>
 inline bool is_expired(const FlowKey<Address>& key, const RecordValue& value,
                        const Timeouts& timeouts, std::uint32_t now_ms) {
-  return compute_idle_ms(value, now_ms) >= get_timeout_ms(key, value, timeouts);
+  return compute_idle_ms(value, now_ms) - timeouts.grace_ms >= get_timeout_ms(key, value, timeouts);
 }
 
 /// Returns a lower bound on the timeout of every record of `protocol` that has kSteadyFlag.

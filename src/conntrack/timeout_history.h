@@ -31,23 +31,19 @@ class TimeoutHistory {
 
   bool is_empty() const { return periods_.empty(); }
 
-  /// Returns when the record expired, if it did under earlier timeouts.
+  /// Returns true if the record expired under earlier timeouts.
   /// `copy_version` is the `created_version` of its copy. A period does not apply to a newer copy:
   /// the card may have been paused, and have applied the change long after the records' owner.
   template <typename Address>
-  std::optional<std::uint32_t> find_expiry_ms(const FlowKey<Address>& key, const RecordValue& value,
-                                              std::uint32_t copy_version) const {
-    std::uint32_t timeout_ms = UINT32_MAX;
-    for (const Period& period : periods_) {
-      if (copy_version <= period.last_ring_version && compute_idle_ms(value, period.end_ms) > 0 &&
-          is_expired(key, value, period.timeouts, period.end_ms)) {
-        timeout_ms = std::min(timeout_ms, get_timeout_ms(key, value, period.timeouts));
-      }
-    }
-    return timeout_ms == UINT32_MAX ? std::nullopt : std::optional(value.last_seen_ms + timeout_ms);
+  bool has_expired(const FlowKey<Address>& key, const RecordValue& value,
+                   std::uint32_t copy_version) const {
+    return std::ranges::any_of(periods_, [&](const Period& period) {
+      return copy_version <= period.last_ring_version &&
+             is_expired(key, value, period.timeouts, period.end_ms);
+    });
   }
 
-  /// Returns the idle time below which find_expiry_ms() is empty for a steady record of `protocol`.
+  /// Returns the idle time below which has_expired() is false for a steady record of `protocol`.
   std::uint32_t get_min_steady_idle_ms(std::uint8_t protocol, std::uint32_t now_ms) const {
     std::uint32_t minimum_ms = UINT32_MAX;
     for (const Period& period : periods_) {

@@ -35,6 +35,9 @@ struct Timeouts {
   std::uint32_t other_ms = 600'000;
   /// Searched linearly.
   std::vector<PortTimeout> port_overrides;
+  /// How long a record outlasts its timeout, so that a packet that was submitted in
+  /// time still finds it. It is no setting: a service card sets it to `max_hold_ms`.
+  std::uint32_t grace_ms = 0;
 
   bool operator==(const Timeouts&) const = default;
 };

@@ -84,12 +84,11 @@ struct Decision {
 
 /// Decides one packet. `existing` is the key's live record or nullptr; one that has expired or that
 /// the policy now denies counts as absent, and is deleted or replaced. `value` keeps the kDirtyFlag
-/// of `existing`. A kind that does not fit the protocol is invalid. The packet was submitted
-/// `wait_ms` ago, and that time does not count as idle time of a connection.
+/// of `existing`. A kind that does not fit the protocol is invalid.
 template <typename Address>
 Decision decide_packet(const Request<Address>& request, const RecordValue* existing,
-                       const TrackerRules& rules, std::uint32_t now_ms, DevicePathIds path_ids = {},
-                       std::uint32_t wait_ms = 0);
+                       const TrackerRules& rules, std::uint32_t now_ms,
+                       DevicePathIds path_ids = {});
 
 /// As decide_packet(), with an `existing` of nullptr.
 template <typename Address>

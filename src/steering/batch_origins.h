@@ -14,28 +14,22 @@
 namespace flowring {
 
 /// For each batch of a RequestPool, when its packets were submitted and first sent, how their
-/// client numbered them, and their extensions. Times are those of the process, which omit no gap.
+/// client numbered them, and their extensions. Times are lower bounds, on the clock of the process,
+/// which omits no gap.
 class BatchOrigins {
  public:
   void record_batch(PendingPacket packet, const ClientHeader& header, TimePoint now) {
     using std::chrono::milliseconds;
-    // The clock's drift can shorten the first estimate, and the second lacks the time in transit.
-    const auto estimate_time = [&](milliseconds clock_lag, milliseconds delay) {
-      const TimePoint client_time = now - milliseconds(header.wait_ms);
-      const TimePoint submission_time =
-          std::clamp(TimePoint(Duration(header.submission_ns)), client_time - kMaxWait,
-                     client_time + clock_lag) -
-          clock_lag;
-      return now - std::chrono::floor<milliseconds>(
-                       std::min<Duration>(now - submission_time - delay, kMaxWait));
-    };
+    // In whole milliseconds, so that most batches have no wait to report.
+    const TimePoint earliest_time =
+        std::clamp(TimePoint(Duration(header.submission_ns)), now - kMaxWait, now);
+    const TimePoint submission_time = now - std::chrono::floor<milliseconds>(now - earliest_time);
     origins_.resize(std::max<std::size_t>(origins_.size(), packet.get_batch_index() + 1));
     origins_[packet.get_batch_index()] = {
-        estimate_time({}, {}),
+        submission_time,
         header.first_send_delay_ms == ClientHeader::kNotResent
             ? TimePoint::max()
-            : estimate_time(milliseconds(header.clock_lag_ms),
-                            milliseconds(header.first_send_delay_ms)),
+            : submission_time + milliseconds(header.first_send_delay_ms),
         {header.number_mask, header.first_number}};
   }
 

@@ -45,9 +45,6 @@ class PacketRouter {
   void omit_time(Duration duration) { context_.omitted_time += duration; }
   Duration get_omitted_time() const { return context_.omitted_time; }
 
-  /// The next replies may have been unread for `gap`.
-  void set_polling_gap(Duration gap) { context_.polling_gap = gap; }
-
   /// Applies rule 13 to the partitions in `ranges`, which may overlap. They must include every
   /// partition that changed since the previous call, whatever the number of log entries.
   void apply_assignments(RingVersion ring_version, std::uint32_t partition_count,

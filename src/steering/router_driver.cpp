@@ -19,7 +19,6 @@ bool is_silent_throughout(const Backlog& backlog, const PeerLiveness& liveness,
 bool RouterDriver::handle_service_message(const InboundMessage& message, TimePoint now) {
   const auto& header = *reinterpret_cast<const MessageHeader*>(message.bytes.data());
   if (header.type == MessageType::kReplies || header.type == MessageType::kDeferredReplies) {
-    router_.set_polling_gap(now - previous_poll_time_);
     return router_.handle_replies(message, now - router_.get_omitted_time());
   }
   if (header.type == MessageType::kFenceNotice && header.fence_number != 0) {
@@ -60,7 +59,6 @@ void RouterDriver::release_unreachable_cards() {
 }
 
 bool RouterDriver::monitor_links(TimePoint now) {
-  previous_poll_time_ = now;
   if (std::exchange(has_state_change_, false) && agent_.is_joined()) [[unlikely]] {
     release_unreachable_cards();
   }

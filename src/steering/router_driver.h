@@ -52,8 +52,6 @@ class RouterDriver {
   PacketRouter& router_;
   SilenceTimer silence_timer_;
   SlowLinkMonitor slow_link_monitor_{agent_.get_config().node_id};
-  /// Of the last monitor_links(), which ends the input of a duty cycle.
-  TimePoint previous_poll_time_;
   std::size_t reachable_service_card_count_ = 0;
   std::set<NodeId> unreported_cards_;
   /// Since the last release_unreachable_cards().

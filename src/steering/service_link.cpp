@@ -81,18 +81,21 @@ bool ServiceLink::send_requests(Context& context, TimePoint now) {
   const auto get_wait_ms = [&](PendingPacket packet) {
     return to_saturated_ms(process_time - context.origins.get_submission_time(packet));
   };
-  const bool has_waits = std::ranges::any_of(packets, [&](PendingPacket packet) {
-    return context.origins.get_submission_time(packet) <=
-           process_time - std::chrono::milliseconds(1);
-  });
-  const Duration clock_lag = clock_.get_max_lag();
-  const auto get_attempt_age_ms = [&](PendingPacket packet) {
-    return to_saturated_ms(process_time + clock_lag - context.origins.get_first_send_time(packet));
+  const auto has_wait_of = [&](Duration wait) {
+    return std::ranges::any_of(packets, [&](PendingPacket packet) {
+      return context.origins.get_submission_time(packet) <= process_time - wait;
+    });
   };
-  const bool has_attempt_ages = (has_waits || clock_lag != Duration::zero()) &&
-                                std::ranges::any_of(packets, [&](PendingPacket packet) {
-                                  return context.pool.is_resent(packet);
-                                });
+  const bool is_delayed = has_wait_of(std::chrono::milliseconds(1));
+  const bool has_waits =
+      is_delayed && has_wait_of(context.max_hold / RequestsHeader::kShortWaitDivisor);
+  const auto get_attempt_age_ms = [&](PendingPacket packet) {
+    return to_saturated_ms(process_time - context.origins.get_first_send_time(packet));
+  };
+  const bool has_attempt_ages =
+      is_delayed && std::ranges::any_of(packets, [&](PendingPacket packet) {
+        return context.pool.is_resent(packet);
+      });
   const auto get_extension = [&](PendingPacket packet) {
     return context.origins.get_extension(packet, context.pool.get_request(packet).get_kind());
   };
@@ -114,8 +117,7 @@ bool ServiceLink::send_requests(Context& context, TimePoint now) {
                  .ring_version = context.ring_version},
       .batch_id = next_batch_id_,
       .count = static_cast<std::uint16_t>(packet_count),
-      .send_offset_ms = to_saturated_ms(now - std::min(now, oldest_arrival_time) +
-                                        clock_.get_drift_margin(process_time) + clock_lag),
+      .send_offset_ms = to_saturated_ms(now - std::min(now, oldest_arrival_time)),
       .deadline_ns = clock_.compute_deadline(deadline, process_time)};
   std::byte* end = context.pool.write_requests(packets, remainders_.get_expansion(),
                                                &message[sizeof(RequestsHeader)]);

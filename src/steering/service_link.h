@@ -35,8 +35,6 @@ class alignas(64) ServiceLink {
     /// See PacketRouter::omit_time().
     Duration omitted_time{};
     BatchOrigins origins{};
-    /// See PacketRouter::set_polling_gap().
-    Duration polling_gap{};
   };
 
   /// Receives a packet and whether its current attempt was sent. Returns true to take the packet.
@@ -163,7 +161,7 @@ class alignas(64) ServiceLink {
     if (!clock_.has_reading(now + context.omitted_time)) [[unlikely]] {
       suspend_sending();
     }
-    clock_.record_reading(header.clock_ns, now + context.omitted_time, context.polling_gap);
+    clock_.record_reading(header.clock_ns, now + context.omitted_time);
     if (header.header.type == MessageType::kReplies) {
       round_trip_.record_reply(header.batch_id, now);
     }

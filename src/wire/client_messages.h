@@ -48,14 +48,11 @@ struct ClientHeader {
   DevicePathId device_path_id = 0;
   /// Opaque to the card, which returns it with the verdicts.
   std::uint32_t batch_id = 0;
-  /// When the batch was submitted, on the card's clock. Its wait since is no idle time of a record.
+  /// A lower bound on when the batch was submitted, on the card's clock.
   std::int64_t submission_ns = INT64_MAX;
-  /// The time since then, on the client's clock.
-  std::int32_t wait_ms = 0;
-  /// `submission_ns` may be too high by this much. See PeerClock::get_max_lag().
-  std::uint16_t clock_lag_ms = 0;
   /// Of a re-sent batch: the time from its submission until it first left the client.
   std::uint16_t first_send_delay_ms = kNotResent;
+  std::array<std::uint16_t, 3> reserved{};
   /// See PacketNumbers.
   std::uint64_t first_number = 0;
   std::uint64_t number_mask = UINT64_MAX;

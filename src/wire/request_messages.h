@@ -32,8 +32,10 @@ struct RequestsHeader {
   /// are 0.
   static constexpr std::uint8_t kDevicePathsFlag = 2;
   /// A bit of `header.flags`: a std::uint16_t for each request comes next, the milliseconds from
-  /// its submission in a client until the batch was sent. Otherwise all are 0.
+  /// its submission in a client until the batch was sent. Otherwise all are below `max_hold` over
+  /// kShortWaitDivisor.
   static constexpr std::uint8_t kWaitsFlag = 4;
+  static constexpr int kShortWaitDivisor = 32;
   /// A bit of `header.flags`: another std::uint16_t for each request comes next, the milliseconds
   /// from its packet's first attempt at the earliest. Otherwise they equal the waits.
   static constexpr std::uint8_t kAttemptAgesFlag = 8;
@@ -48,7 +50,7 @@ struct RequestsHeader {
   /// Increases with each batch, modulo 2^32. With an index, it identifies one attempt.
   std::uint32_t batch_id = 0;
   std::uint16_t count = 0;
-  /// The batch was sent this long after `deadline_ns` minus `max_hold`.
+  /// The batch was sent at least this long after `deadline_ns` minus `max_hold`.
   std::uint16_t send_offset_ms = 0;
   /// On the service card's clock. A batch that arrives later gets kLateReply. One with
   /// PeerClock::kExpiredDeadline gets kRedirectReply, because its sender lets no batch overtake it.

@@ -254,6 +254,15 @@ MUTATIONS = {
     "loss_awaits_retired_holders": Edit(
         "controller/placement/report_queue.cpp",
         "return is_dead(retired.copy.holder) ||", "return true ||"),
+    "grace_period": Edit(
+        "conntrack/record_timeout.h", "- timeouts.grace_ms", "- timeouts.grace_ms / 2"),
+    "grace_period_end": Edit(
+        "conntrack/record_timeout.h", "- timeouts.grace_ms", "- timeouts.grace_ms - 10"),
+    "old_packet_miss": Edit(
+        "service/datapath/request_executor.cpp", ">= min_age_ms &&", ">= min_age_ms && false &&"),
+    "old_packet_expiry": Edit(
+        "service/datapath/request_executor.cpp", "!is_live || staged.decision.has_expired",
+        "!is_live"),
     "last_card_write": Edit(
         "service/datapath/request_executor_last_card.cpp", "!(is_read || keeps_state(staged))",
         "(!is_read && (slot.is_empty() || decision.change == RecordChange::kDelete))"),

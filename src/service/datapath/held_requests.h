@@ -20,7 +20,7 @@ struct RequestOrigin {
   DevicePathId device_path_id = 0;
   /// Of a re-sent packet that has waited for its next write: its verdict (rule 18).
   std::optional<Verdict> earlier_verdict;
-  /// to_tick_ms() of when a client submitted the packet.
+  /// to_tick_ms() of when a client submitted the packet, at the earliest.
   std::uint32_t submission_ms = 0;
   /// Of a re-sent packet: to_tick_ms() of its first attempt, at the earliest.
   std::uint32_t first_send_ms = 0;

@@ -82,7 +82,7 @@ void EventPublisher::publish_write(const Partition& partition, const Entry<Addre
   const TrackerRules& rules = policy_.get_rules();
   const auto publish_entry = [&](RecordEvent event, const Entry<Address>& entry) {
     RecordSummary summary = summarize_record(entry, *rules.timeouts);
-    summary.timeout_s = compute_remaining_ms(partition, entry, rules, now) / 1000;
+    summary.timeout_s = find_remaining_s(partition, entry, rules, now).value_or(0);
     summary.event = event;
     publish_event(summary);
   };
@@ -93,7 +93,7 @@ void EventPublisher::publish_write(const Partition& partition, const Entry<Addre
       (previous.value.is_origin_reversed() != value.is_origin_reversed() ||
        (is_initial_value(value) &&
         (previous.value.is_reply_seen() || previous.value.state == RecordState::kClosed ||
-         compute_remaining_ms(partition, previous, rules, now) == 0)));
+         !find_remaining_s(partition, previous, rules, now))));
   if (was_connection && (is_replaced || !is_connection(value.state))) {
     publish_entry(RecordEvent::kDestroy, previous);
   }

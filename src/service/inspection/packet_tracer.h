@@ -36,18 +36,17 @@ PacketTrace trace_request(const Request<Address>& request, const DevicePath& dev
   const bool is_live = entry.value.is_live();
   const RecordValue value =
       is_live ? apply_timeout_history(partition, entry.key,
-                                      partition.get_current_value(entry.value, now), rules,
-                                      to_tick_ms(now))
+                                      partition.get_current_value(entry.value, now), rules, now)
               : RecordValue{};
   const Decision decision = decide_packet(request, is_live ? &value : nullptr, rules,
                                           to_tick_ms(now), {path_id, entry.device_path_id});
   PacketTrace trace{.rule = describe_rule(*rules.policy, decision.rule_index,
                                           get_action(decision.verdict) == Action::kAccept),
                     .verdict = decision.verdict};
-  if (const std::uint32_t remaining_ms =
-          is_live ? compute_remaining_ms(partition, entry, rules, now) : 0) {
+  if (const std::optional<std::uint32_t> remaining_s =
+          is_live ? find_remaining_s(partition, entry, rules, now) : std::nullopt) {
     trace.record = summarize_record(entry, *rules.timeouts);
-    trace.record.timeout_s = remaining_ms / 1000;
+    trace.record.timeout_s = *remaining_s;
     trace.admitting_rule = describe_rule(*rules.policy, find_admitting_rule(entry, rules), true);
   }
   if (decision.change == RecordChange::kNone) {
@@ -55,7 +54,7 @@ PacketTrace trace_request(const Request<Address>& request, const DevicePath& dev
   } else if (decision.change != RecordChange::kDelete) {
     const Entry<Address> next_entry{request.key, decision.value};
     trace.next_record = summarize_record(next_entry, *rules.timeouts);
-    trace.next_record.timeout_s = compute_time_to_expiry_ms(next_entry, rules, now) / 1000;
+    trace.next_record.timeout_s = compute_remaining_s(next_entry, rules, now);
   }
   return trace;
 }

@@ -139,10 +139,10 @@ template <typename Address>
                                                  const ScanRequest& request, TimePoint now) {
   const TrackerRules& rules = policy_.get_rules();
   const RecordSummary summary = summarize_record(entry, *rules.timeouts);
-  const std::uint32_t remaining_ms = request.filter.matches_record(summary)
-                                         ? compute_remaining_ms(partition, entry, rules, now)
-                                         : 0;
-  if (remaining_ms == 0) {
+  const std::optional<std::uint32_t> remaining_s =
+      request.filter.matches_record(summary) ? find_remaining_s(partition, entry, rules, now)
+                                             : std::nullopt;
+  if (!remaining_s) {
     return;
   }
   if (records_.empty() && (request.header.flags & ScanRequest::kDetailsFlag) != 0) {
@@ -150,7 +150,7 @@ template <typename Address>
     details_->rule = describe_rule(*rules.policy, find_admitting_rule(entry, rules), true);
   }
   RecordSummary& record = records_.emplace_back(summary);
-  record.timeout_s = remaining_ms / 1000;
+  record.timeout_s = *remaining_s;
   record.device_path_id = static_cast<std::uint8_t>(entry.device_path_id);
 }
 

@@ -1,31 +1,36 @@
 #pragma once
 
+#include <optional>
+
 #include "conntrack/tracker.h"
 #include "service/partition/record_expiry.h"
 
 namespace flowring {
 
-/// Returns the time until a live record with its current value expires, or 0 if it has.
+/// Returns the whole seconds that remain of the timeout of a live record with its current value.
+/// They exclude the grace period, or a load of the listed time would add it once more.
 template <typename Address>
-std::uint32_t compute_time_to_expiry_ms(const Entry<Address>& entry, const TrackerRules& rules,
-                                        TimePoint now) {
-  if (is_expired(entry.key, entry.value, *rules.timeouts, to_tick_ms(now))) {
-    return 0;
-  }
+std::uint32_t compute_remaining_s(const Entry<Address>& entry, const TrackerRules& rules,
+                                  TimePoint now) {
   // The sweep has yet to cut a deadline to a lowered timeout.
-  return std::min<std::int64_t>(
-      get_timeout_ms(entry, *rules.timeouts) - compute_idle_ms(entry.value, to_tick_ms(now)),
+  const std::int64_t remaining_ms = std::clamp<std::int64_t>(
+      get_timeout_ms(entry, *rules.timeouts) - compute_idle_ms(entry.value, to_tick_ms(now)), 0,
       get_state_timeout_ms(entry.key, entry.value, *rules.timeouts));
+  return remaining_ms / 1000;
 }
 
-/// Returns the time until a live record expires, or 0 if a packet would treat it as absent because
-/// it has expired or the policy now denies it. `entry` is a copy, since revalidation changes it.
+/// As compute_remaining_s(), for a live entry of `partition`. Returns nullopt if a packet would
+/// treat it as absent, because it has expired or the policy now denies it. `entry` is a copy, since
+/// revalidation changes it.
 template <typename Address>
-std::uint32_t compute_remaining_ms(const Partition& partition, Entry<Address> entry,
-                                   const TrackerRules& rules, TimePoint now) {
-  entry.value = apply_timeout_history(
-      partition, entry.key, partition.get_current_value(entry.value, now), rules, to_tick_ms(now));
-  return revalidate_policy(entry, rules) ? compute_time_to_expiry_ms(entry, rules, now) : 0;
+std::optional<std::uint32_t> find_remaining_s(const Partition& partition, Entry<Address> entry,
+                                              const TrackerRules& rules, TimePoint now) {
+  if (has_entry_expired(partition, entry.key, entry.value, rules, now) ||
+      !revalidate_policy(entry, rules)) {
+    return std::nullopt;
+  }
+  entry.value = partition.get_current_value(entry.value, now);
+  return compute_remaining_s(entry, rules, now);
 }
 
 }  // namespace flowring

@@ -163,13 +163,10 @@ void ExpirySweeper::sweep_without_replica(Partition& partition, const RecordTabl
     return;
   }
   budget.slot_count -= std::ssize(table.get_slots());
-  const std::uint32_t time_ms = to_tick_ms(now - state_.get_settings().max_hold);
   for (Slot& slot : table.get_slots()) {
     if (is_connection(slot.value.state) &&
         visit_timeout_key(table, slot, rules_, [&](const auto& key) {
-          const RecordValue value = partition.get_current_value(slot.value, now);
-          return is_expired(key, apply_timeout_history(partition, key, value, rules_, time_ms),
-                            *rules_.timeouts, time_ms);
+          return has_entry_expired(partition, key, slot.value, rules_, now);
         })) {
       slot.value.mark_expired(to_tick_ms(now));
     }
@@ -181,9 +178,6 @@ void ExpirySweeper::write_slot(Partition& partition, const RecordTable& table, S
   if (!value.is_live()) {
     ++deleted_record_count_;
     expiry_excess_ += kEntriesPerExpiredRecord;
-    if (is_connection(slot.value.state)) {
-      partition.get_expiry_history().record_expiry(now - state_.get_settings().max_hold);
-    }
   }
   const bool saves_acks = has_saved_acks(value) && !has_saved_acks(slot.value);
   replicator_.write_value(partition, table, slot, value, now);
@@ -292,14 +286,11 @@ std::optional<RecordValue> ExpirySweeper::examine_slot(Partition& partition,
   }
   RecordValue value = partition.get_current_value(slot.value, now);
   const std::uint32_t idle_ms = to_tick_ms(now) - value.last_seen_ms;
-  // A packet that was submitted before the expiry may wait for up to `max_hold`.
-  const std::uint32_t time_ms = to_tick_ms(now - state_.get_settings().max_hold);
-  const auto [timeout_ms,
-              has_expired] = visit_timeout_key(table, slot, rules_, [&](const auto& key) {
-    return std::pair(get_state_timeout_ms(key, value, *rules_.timeouts),
-                     is_expired(key, apply_timeout_history(partition, key, value, rules_, time_ms),
-                                *rules_.timeouts, time_ms));
-  });
+  const auto [timeout_ms, has_expired] =
+      visit_timeout_key(table, slot, rules_, [&](const auto& key) {
+        return std::pair(get_state_timeout_ms(key, value, *rules_.timeouts),
+                         has_entry_expired(partition, key, slot.value, rules_, now));
+      });
   if (has_expired && replicator_.can_expire(partition, slot)) {
     return PartitionStore::make_tombstone();
   }

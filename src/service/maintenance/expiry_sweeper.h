@@ -9,7 +9,7 @@
 
 namespace flowring {
 
-/// Scans the owned tables from a cursor, and deletes records that expired at least `max_hold` ago.
+/// Scans the owned tables from a cursor, and deletes the records that have expired.
 /// It only reclaims memory: a packet that finds such a record treats it as absent.
 /// It also replicates idle records, so that a failover neither prolongs them nor loses their
 /// acknowledgement numbers.
@@ -19,7 +19,7 @@ namespace flowring {
 /// it takes steps early. See journal/idle-timers.md.
 class ExpirySweeper final : public BackgroundTask {
  public:
-  /// A record is deleted up to this long after it has expired, if `max_hold` is at most half of it.
+  /// A record is deleted up to this long after its timeout, if `max_hold` is at most half of it.
   static constexpr std::chrono::seconds kMaxPassDuration{10};
 
   ExpirySweeper(const ClusterState& state, PartitionStore& store, Replicator& replicator,

@@ -68,18 +68,14 @@ std::uint32_t CopySender::send_backfill(CopyRequest& request, std::uint32_t entr
                                         TimePoint now) {
   Partition& partition = *store_.find_partition(request.item.partition);
   const auto get_value = [&](const RecordTable& table, const Slot& slot) {
-    RecordValue value = partition.get_current_value(slot.value, now);
+    const RecordValue value = partition.get_current_value(slot.value, now);
     if (rules_.timeout_history->is_empty()) [[likely]] {
       return value;
     }
-    // The new copy lacks the history, and a packet that preceded the expiry may still wait.
-    const std::optional<std::uint32_t> expiry_ms = table.read_entry(slot, [&](const auto& entry) {
-      return find_earlier_expiry_ms(partition, entry.key, value, rules_);
+    // The new copy lacks the history.
+    return table.read_entry(slot, [&](const auto& entry) {
+      return apply_timeout_history(partition, entry.key, value, rules_, now);
     });
-    if (expiry_ms) {
-      value.set_deadline(*expiry_ms);
-    }
-    return value;
   };
   const std::uint32_t entry_count =
       send_entries(request, partition.get_copy(), ItemType::kWrite, entry_limit, now, get_value);

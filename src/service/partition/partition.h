@@ -10,7 +10,6 @@
 #include "base/clock.h"
 #include "cluster/assignment.h"
 #include "conntrack/result_log.h"
-#include "service/partition/expiry_history.h"
 #include "service/replication/peer_table.h"
 #include "table/record_table.h"
 
@@ -146,7 +145,6 @@ class alignas(kCacheLineSize) Partition {
   bool is_complete() const { return copy_.is_complete(); }
   RecordTable& get_table(bool is_ipv6) { return copy_.get_table(is_ipv6); }
 
-  ExpiryHistory& get_expiry_history() { return expiry_history_; }
   ResultChain& get_results() { return copy_.results; }
 
   /// Calls `visit(const RemoteCopy&)` for each. The usual single copy needs no loop.
@@ -269,7 +267,6 @@ class alignas(kCacheLineSize) Partition {
 
   /// Call before the role changes, and again when the wait of rule 3 ends.
   void record_promotion(TimePoint now) {
-    expiry_history_.record_takeover(now);
     has_only_older_records_ =
         role_ == PartitionRole::kOwner && to_tick_ms(term_start_time_) != to_tick_ms(now);
     promoted_at_ = now;
@@ -321,7 +318,6 @@ class alignas(kCacheLineSize) Partition {
   TimePoint term_start_time_;
   /// Of an owner: no failover of the partition is later.
   TimePoint ownership_start_time_;
-  ExpiryHistory expiry_history_;
   EntryCursor promotion_cursor_{EntryCursor::kEndPosition};
   WriteNumber backfill_end_number_ = 0;
   /// The last write with which the expiry sweep marked acknowledgement numbers as saved.

@@ -7,31 +7,26 @@
 
 namespace flowring {
 
-/// Returns when earlier timeouts ended an entry's connection, if they did.
-template <typename Address>
-std::optional<std::uint32_t> find_earlier_expiry_ms(const Partition& partition,
-                                                    const FlowKey<Address>& key,
-                                                    const RecordValue& value,
-                                                    const TrackerRules& rules) {
-  if (rules.timeout_history->is_empty() || !is_connection(value.state)) [[likely]] {
-    return std::nullopt;
-  }
-  return rules.timeout_history->find_expiry_ms(key, value, partition.get_copy().created_version);
-}
-
-/// Returns an entry's `value`, marked as expired if earlier timeouts had ended its connection
-/// by `time_ms`.
+/// Returns an entry's `value`, marked as expired if earlier timeouts have ended its connection.
 template <typename Address>
 RecordValue apply_timeout_history(const Partition& partition, const FlowKey<Address>& key,
-                                  RecordValue value, const TrackerRules& rules,
-                                  std::uint32_t time_ms) {
-  const std::optional<std::uint32_t> expiry_ms =
-      find_earlier_expiry_ms(partition, key, value, rules);
-  if (expiry_ms && compute_idle_ms(value, time_ms) >= *expiry_ms - value.last_seen_ms)
+                                  RecordValue value, const TrackerRules& rules, TimePoint now) {
+  if (!rules.timeout_history->is_empty() && is_connection(value.state) &&
+      rules.timeout_history->has_expired(key, value, partition.get_copy().created_version))
       [[unlikely]] {
-    value.mark_expired(time_ms);
+    value.mark_expired(to_tick_ms(now));
   }
   return value;
+}
+
+/// Returns true if the next packet of the live entry `value` would find it expired.
+template <typename Address>
+bool has_entry_expired(const Partition& partition, const FlowKey<Address>& key,
+                       const RecordValue& value, const TrackerRules& rules, TimePoint now) {
+  return is_expired(
+      key,
+      apply_timeout_history(partition, key, partition.get_current_value(value, now), rules, now),
+      *rules.timeouts, to_tick_ms(now));
 }
 
 }  // namespace flowring

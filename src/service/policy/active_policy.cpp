@@ -43,8 +43,9 @@ bool is_running(const std::future<PolicyChange>& compilation) {
 }  // namespace
 
 void ActivePolicy::handle_state_change(TimePoint now) {
-  timeout_history_.record_timeouts(state_.get_settings().timeouts, state_.get_version(),
-                                   to_tick_ms(now));
+  timeouts_ = state_.get_settings().timeouts;
+  timeouts_.grace_ms = state_.get_settings().max_hold / std::chrono::milliseconds(1);
+  timeout_history_.record_timeouts(timeouts_, state_.get_version(), to_tick_ms(now));
   if (state_.get_active_policy().version != rules_.policy_version) {
     activate_policy(state_.get_active_policy());
   }
@@ -141,7 +142,7 @@ void ActivePolicy::finish_compilation() {
 /// The result has yet to get its `policy_generation`.
 TrackerRules ActivePolicy::make_next_rules(const PolicyChange& change) const {
   return {.policy = change.policy.get(),
-          .timeouts = &state_.get_settings().timeouts,
+          .timeouts = &timeouts_,
           .timeout_history = &timeout_history_,
           .retention_filter = change.retention_filter.get(),
           .retains_matches = change.retains_matches,

@@ -94,6 +94,7 @@ class ActivePolicy {
   bool uses_background_threads_;
   TrackerRules rules_;
   PickupTimer pickup_timer_;
+  Timeouts timeouts_;
   TimeoutHistory timeout_history_;
   std::uint32_t established_rule_index_ = kNoRule;
   PolicyChange active_;

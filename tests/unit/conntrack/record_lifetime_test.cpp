@@ -468,5 +468,14 @@ TEST_F(RecordLifetimeTest, client_fin_counts_before_the_first_reply_of_a_pickup)
   expect_expiry_after(10);
 }
 
+TEST_F(RecordLifetimeTest, load_of_a_line_from_the_grace_period_prolongs_no_record) {
+  tracker_.timeouts.grace_ms = 3000;
+  ASSERT_EQ(load_record(kEstablished, 5), "accept new");
+  tracker_.now_ms += 7999;
+  EXPECT_EQ(load_record(kEstablished, 0), "accept established");
+  tracker_.now_ms += 1;
+  EXPECT_EQ(send_from_client(), "drop unknown");
+}
+
 }  // namespace
 }  // namespace flowring

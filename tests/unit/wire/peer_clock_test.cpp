@@ -20,16 +20,6 @@ TEST(PeerClockTest, delayed_reading_does_not_lower_the_bound) {
   EXPECT_EQ(Duration(clock.compute_deadline(TimePoint(53s), TimePoint(53s))), 2970ms);
 }
 
-TEST(PeerClockTest, lag_covers_the_polling_gap_unless_an_earlier_reading_bounds_it) {
-  PeerClock clock;
-  clock.record_reading(0, TimePoint(50s), 704ms);
-  EXPECT_EQ(clock.get_max_lag(), 700ms);
-  clock.record_reading(to_clock_ns(TimePoint(701ms)), TimePoint(50s + 1ms), 1ms);
-  EXPECT_EQ(clock.get_max_lag(), 0ms);
-  clock.record_reading(to_clock_ns(TimePoint(702ms)), TimePoint(51s + 1ms), 1s);
-  EXPECT_EQ(clock.get_max_lag(), 20ms);  // A drift of 1% in either direction.
-}
-
 TEST(PeerClockTest, deadline_is_expired_without_a_recent_reading) {
   PeerClock clock;
   EXPECT_EQ(clock.compute_deadline(TimePoint(1s), TimePoint(0s)), PeerClock::kExpiredDeadline);
