@@ -67,7 +67,9 @@ def run_connection(generator: random.Random, settings: Mapping[str, int]) -> Con
     for names, timeout_name in steps:
         packets = [Descriptor(*endpoints[name[0]], protocol, name[1:], *map(int, sequence))
                    for name, *sequence in (word.split(":") for word in names.split())]
-        idle_ms = settings[f"{timeout_name}_timeout_ms"] * generator.choice(TIMEOUT_FRACTIONS)
+        fraction = generator.choice(TIMEOUT_FRACTIONS)
+        grace_ms = settings["max_hold_ms"] if fraction > 1 else 0
+        idle_ms = (settings[f"{timeout_name}_timeout_ms"] + grace_ms) * fraction
         verdicts = yield packets, int(idle_ms * 1e6)
         if packets[0].kind == "wrong_rst":
             continue

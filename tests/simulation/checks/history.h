@@ -50,6 +50,8 @@ struct Operation {
   bool is_resent_by_client = false;
   /// Of the last attempt that set `is_resent`.
   TimePoint resend_time = {};
+  /// From `start_time` until the client, which may be paused, submitted it.
+  Duration submission_delay{};
 
   std::uint32_t get_client_index() const { return ingress_id / kIngressesPerClient; }
   bool is_decided() const { return verdict && get_action(*verdict) <= Action::kDrop; }

@@ -22,7 +22,8 @@ struct Candidate {
   ConnectionModel model;
   /// The pending operations that have taken effect, by Step::bit.
   std::uint64_t applied_mask = 0;
-  /// A lower bound on the last restart of the record's idle timer.
+  /// A lower bound on the last restart of the record's idle timer. Without a record: on the end of
+  /// its timeout if it has expired.
   TimePoint activity_time;
 };
 
@@ -141,7 +142,8 @@ class Checker {
   bool must_have_expired(const Step& step, Duration timeout) const {
     const PartitionTimeline& partition = context_.partition;
     TimePoint idle_start = step.activity_end_time;
-    if (idle_start >= step.start_time - timeout) {
+    const Duration lifetime = timeout + context_.max_hold;
+    if (idle_start >= step.start_time - lifetime) {
       return false;
     }
     if (partition.rollbacks.has_overlap(idle_start, step.end_time) ||
@@ -152,21 +154,7 @@ class Checker {
     idle_start =
         std::min(idle_start + get_max_transit_time(idle_start, step.end_time),
                  std::max(step.activity_end_time, partition.handoffs.find_last_end(step.end_time)));
-    return idle_start <
-           step.start_time - timeout - get_timer_tolerance(timeout) - get_max_dating_error(step);
-  }
-
-  /// A card dates a packet from a reading of its sender's clock. The two clocks have since drifted
-  /// by up to 1%, at most since the previous verdict on the same ingress.
-  Duration get_max_dating_error(const Step& step) const {
-    TimePoint reading_time;
-    for (const Step& other : steps_) {
-      if (other.ingress_id == step.ingress_id && other.is_decided() &&
-          other.end_time <= step.start_time) {
-        reading_time = std::max(reading_time, other.start_time);
-      }
-    }
-    return std::min<Duration>(step.start_time - reading_time, 10s) / 100;  // No reading is older.
+    return idle_start < step.start_time - lifetime - get_timer_tolerance(lifetime);
   }
 
   /// An idle age does not advance while a copy, or the write of a re-sent packet, is in a stream.
@@ -247,8 +235,8 @@ class Checker {
   }
 
   void expand_candidate(const Candidate& candidate) {
-    if (candidate.model.has_record() && can_record_disappear(candidate)) {
-      add_candidate({{}, candidate.applied_mask, {}});
+    if (candidate.model.has_record()) {
+      add_disappearance(candidate);
     }
     // A promotion also applies to the packets of its own millisecond.
     if (flow_.type == FlowType::kTcp &&
@@ -284,11 +272,23 @@ class Checker {
     }
   }
 
-  bool can_record_disappear(const Candidate& candidate) const {
+  void add_disappearance(const Candidate& candidate) {
     const Duration timeout = candidate.model.get_idle_timeout(context_.timeouts);
-    return now_ - candidate.activity_time >= timeout - get_timer_tolerance(timeout) ||
-           context_.policy.denials.has_overlap(candidate.activity_time, now_) ||
-           context_.partition.losses.has_overlap(candidate.activity_time, now_);
+    const Duration lifetime = timeout + context_.max_hold;
+    const TimePoint idle_start = candidate.activity_time - get_timer_tolerance(lifetime);
+    if (context_.policy.denials.has_overlap(candidate.activity_time, now_) ||
+        context_.partition.losses.has_overlap(candidate.activity_time, now_)) {
+      add_candidate({{}, candidate.applied_mask, {}});
+    } else if (now_ - idle_start >= lifetime) {
+      add_candidate({{}, candidate.applied_mask, idle_start + timeout});
+    }
+  }
+
+  /// Rule 6: a packet that was submitted within its record's timeout is never dropped for expiry.
+  bool is_timely_miss(const Candidate& candidate, const Step& step, Verdict verdict) const {
+    return !candidate.model.has_record() && verdict == kDropUnknown &&
+           step.packet.kind != PacketKind::kDeleteRecord &&
+           step.start_time + step.submission_delay < candidate.activity_time;
   }
 
   /// Adds the possible results of one attempt. The `is_final` one must yield the step's verdict.
@@ -312,8 +312,14 @@ class Checker {
     if (!context_.policy.permissions.has_overlap(step.start_time, end_time)) {
       return;
     }
+    const Candidate previous = candidate;
     const auto outcome = candidate.model.apply_packet(flow_.type, step.packet);
-    if (outcome.restarts_idle_timer) {
+    if (is_timely_miss(previous, step, outcome.verdict)) {
+      return;
+    }
+    if (previous.model.has_record() && !candidate.model.has_record()) {
+      candidate.activity_time = {};
+    } else if (outcome.restarts_idle_timer) {
       candidate.activity_time = std::max(candidate.activity_time, step.start_time);
     }
     add_result(candidate, outcome.verdict);

@@ -112,8 +112,10 @@ std::uint32_t Clients::submit_packet(Flow& flow, const Packet& packet, std::uint
 
   ClientProcess& client = *processes_[ingress_id / kIngressesPerClient];
   const std::uint64_t packet_id = std::uint64_t{flow.index} << 32U | operation_index;
-  client.post_action([&client, ingress_id, packet_id,
+  client.post_action([this, &client, &flow, operation_index, ingress_id, packet_id,
                       any_descriptor = make_descriptor(flow, packet)](TimePoint now) {
+    Operation& operation = flow.operations[operation_index];
+    operation.submission_delay = environment_.get_time() - operation.start_time;
     const auto submit_descriptor = [&](const auto& descriptor) {
       FLOWRING_CHECK(client.core.submit(ingress_id % kIngressesPerClient, std::span(&descriptor, 1),
                                         packet_id, now) == 1);

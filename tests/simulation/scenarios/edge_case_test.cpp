@@ -7,13 +7,12 @@ namespace {
 
 class EdgeCaseTest : public Scenario {
  protected:
-  const std::chrono::milliseconds idle_timeout_{
-      cluster_.config.settings.timeouts.tcp_established_ms};
+  const Duration lifetime_ = get_lifetime(&Timeouts::tcp_established_ms);
 };
 
 TEST_F(EdgeCaseTest, planned_move_carries_the_idle_age) {
   open_connection();
-  environment_.run_for(idle_timeout_ - 100ms);
+  environment_.run_for(lifetime_ - 100ms);
   add_complete_replica(c_);
   commit_step(StepKind::kTransfer, c_);
   EXPECT_EQ(decide_packet(kLookup), kAcceptEstablished);
@@ -27,7 +26,7 @@ TEST_F(EdgeCaseTest, packet_after_the_backfill_counts_as_activity) {
   environment_.run_for(500ms);
   EXPECT_EQ(decide_packet(kData), kAcceptEstablished);
   commit_step(StepKind::kTransfer, c_);
-  environment_.run_for(idle_timeout_ - 20ms);
+  environment_.run_for(lifetime_ - 20ms);
   EXPECT_EQ(decide_packet(kLookup), kAcceptEstablished);
 }
 
@@ -39,7 +38,7 @@ TEST_F(EdgeCaseTest, packet_under_a_retired_owners_lease_counts_as_activity) {
   commit_repair(a_, c_);
   environment_.run_for(15ms);
   EXPECT_EQ(decide_packet(kData), kAcceptEstablished);
-  environment_.run_for(idle_timeout_ - 10ms);
+  environment_.run_for(lifetime_ - 10ms);
   EXPECT_EQ(decide_packet(kLookup, kSecondIngress), kAcceptEstablished);
 }
 
@@ -77,7 +76,7 @@ TEST_F(EdgeCaseTest, last_reachable_card_keeps_an_open_connection) {
   EXPECT_EQ(get_action(decide_packet(kDelete)), Action::kRefused);
   EXPECT_EQ(decide_packet({PacketKind::kTcpRst, false, kAckNumbers[1]}), kAcceptEstablished);
   for (int count = 0; count < 6; ++count) {
-    environment_.run_for(idle_timeout_ / 2);
+    environment_.run_for(lifetime_ / 2);
     EXPECT_EQ(decide_packet(kData), kAcceptEstablished);
   }
 }

@@ -25,16 +25,16 @@ class IdleAgeTest : public Scenario {
   TimePoint open_idle_connection(Duration idle_time) {
     open_connection();
     environment_.run_for(idle_time);
-    return environment_.get_time() - idle_time + kLongTimeout;
+    return environment_.get_time() - idle_time + lifetime_;
   }
 
-  const std::chrono::milliseconds half_open_timeout_{
-      cluster_.config.settings.timeouts.tcp_half_open_ms};
+  const Duration lifetime_ = get_lifetime(&Timeouts::tcp_established_ms);
+  const Duration half_open_lifetime_ = get_lifetime(&Timeouts::tcp_half_open_ms);
 };
 
 TEST_F(IdleAgeTest, repair_keeps_the_idle_age_of_a_half_open_connection) {
   EXPECT_EQ(decide_packet(kSyn), kAcceptNew);
-  environment_.run_for(half_open_timeout_ - 100ms);
+  environment_.run_for(half_open_lifetime_ - 100ms);
   commit_repair(a_, c_);
   EXPECT_EQ(decide_packet(kLookup), kAcceptEstablished);
   environment_.run_for(120ms);
@@ -43,11 +43,11 @@ TEST_F(IdleAgeTest, repair_keeps_the_idle_age_of_a_half_open_connection) {
 
 TEST_F(IdleAgeTest, retransmitted_syn_before_a_crash_counts_as_activity) {
   EXPECT_EQ(decide_packet(kSyn), kAcceptNew);
-  environment_.run_for(half_open_timeout_ - 100ms);
+  environment_.run_for(half_open_lifetime_ - 100ms);
   EXPECT_EQ(decide_packet(kSyn), kAcceptNew);
   a_.crash_process(false);
   commit_repair(a_, c_);
-  environment_.run_for(half_open_timeout_ - 50ms);
+  environment_.run_for(half_open_lifetime_ - 50ms);
   EXPECT_EQ(decide_packet(kSynAck), kAcceptEstablished);
 }
 
@@ -68,7 +68,7 @@ TEST_F(IdleAgeTest, recovery_from_a_retired_copy_keeps_the_idle_age) {
 TEST_F(IdleAgeTest, second_failover_does_not_restart_the_timer_again) {
   open_idle_connection(1s);
   commit_repair(a_, c_);
-  const TimePoint expiry = environment_.get_time() + kLongTimeout;
+  const TimePoint expiry = environment_.get_time() + lifetime_;
   ASSERT_TRUE(environment_.run_until([&] { return has_complete_copy(c_); }, 50ms));
   commit_step(StepKind::kMarkComplete, c_);
   commit_step(StepKind::kTransfer, c_);
@@ -112,7 +112,7 @@ TEST_F(IdleAgeTest, packet_after_a_long_idle_time_waits_for_the_replica_and_coun
   EXPECT_EQ(wait_for_verdict(data), kAcceptEstablished);
   a_.crash_process(false);
   commit_repair(a_, c_);
-  environment_.run_for(b_.to_simulated_duration(kLongTimeout - 100ms));
+  environment_.run_for(b_.to_simulated_duration(lifetime_ - 100ms));
   EXPECT_EQ(decide_packet(kReset), kAcceptEstablished);
 }
 
@@ -134,7 +134,7 @@ TEST_F(LongLeaseTest, packet_that_an_isolated_owner_accepted_counts_after_a_merg
   commit_repair(a_, d_);
   environment_.run_for(50ms);
   EXPECT_EQ(decide_packet(kData), kAcceptEstablished);
-  environment_.run_for(cluster_.config.settings.timeouts.tcp_established_ms * 1ms - 20ms);
+  environment_.run_for(get_lifetime(&Timeouts::tcp_established_ms) - 20ms);
   EXPECT_EQ(decide_packet(kData, kSecondIngress), kAcceptEstablished);
 }
 
@@ -158,7 +158,7 @@ TEST_F(LongLeaseTest, lease_fence_of_a_replica_restarts_no_timer_after_a_transfe
   for (const StepKind kind : {StepKind::kMarkComplete, StepKind::kTransfer}) {
     commit_step(kind, replica);
   }
-  environment_.run_for(cluster_.config.settings.timeouts.tcp_established_ms * 1ms - 70ms);
+  environment_.run_for(get_lifetime(&Timeouts::tcp_established_ms) - 70ms);
   EXPECT_EQ(decide_packet(kLookup), kDropUnknown);
 }
 

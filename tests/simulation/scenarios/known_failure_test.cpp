@@ -143,7 +143,7 @@ TEST_F(KnownFailureTest,
   a_.resume_process();
   simulation_.wait_until_recovered();
   EXPECT_EQ(get_assignment().owner.holder, a_.node_id);
-  environment_.run_for(500ms);  // Longer than a half-open record lasts.
+  environment_.run_for(get_lifetime(&Timeouts::tcp_half_open_ms) + 50ms);
   EXPECT_EQ(decide_packet(kData), kAcceptEstablished);
 }
 
@@ -184,7 +184,7 @@ TEST_F(KnownFailureTest, delayed_update_does_not_undo_a_handshake) {
   EXPECT_EQ(wait_for_verdict(syn_ack), kAcceptEstablished);
   EXPECT_EQ(decide_packet(kData), kAcceptEstablished);
   network_.remove_cut(cut);
-  environment_.run_for(500ms);  // Longer than a half-open record lasts.
+  environment_.run_for(get_lifetime(&Timeouts::tcp_half_open_ms) + 50ms);
   EXPECT_EQ(decide_packet(kLookup), kAcceptEstablished);
   b_.crash_process(false);
   commit_repair(b_, d_);

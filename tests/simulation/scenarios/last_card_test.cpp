@@ -35,7 +35,7 @@ TEST_F(LastCardTest, close_is_refused_and_the_returning_copy_contradicts_no_verd
   for (const Packet& packet : {kReset, kFin, Packet{PacketKind::kTcpFin, true}}) {
     EXPECT_EQ(decide_packet(packet), kRefused);
   }
-  environment_.run_for(cluster_.config.settings.timeouts.tcp_closed_ms * 1ms + 2s);
+  environment_.run_for(get_lifetime(&Timeouts::tcp_closed_ms) + 2s);
   EXPECT_EQ(decide_packet(kData), kAcceptEstablished);
   roll_back_to_suspected_card();
   EXPECT_EQ(decide_packet(kData), kAcceptEstablished);

@@ -32,9 +32,20 @@ class LinearizabilityTest : public testing::Test {
 
 TEST_F(LinearizabilityTest, record_disappears_only_after_a_declared_loss) {
   add_operation(kSyn, kAcceptNew, 10ms);
-  add_operation(kLookup, kDropUnknown, 450ms);
+  add_operation(kLookup, kDropUnknown, 750ms);
   EXPECT_FALSE(is_accepted());
   partition_.losses.set_condition(true, TimePoint(100ms));
+  EXPECT_TRUE(is_accepted());
+}
+
+TEST_F(LinearizabilityTest, packet_within_the_timeout_is_not_dropped_however_long_it_waits) {
+  add_operation(kSyn, kAcceptNew, 10ms);
+  Operation& lookup = add_operation(kLookup, kDropUnknown, 450ms, 400ms);
+  EXPECT_FALSE(is_accepted());
+  lookup.verdict = kRefused;
+  EXPECT_TRUE(is_accepted());
+  lookup.verdict = kDropUnknown;
+  lookup.start_time += 20ms;
   EXPECT_TRUE(is_accepted());
 }
 
@@ -62,7 +73,7 @@ TEST_F(LinearizabilityTest, rollback_restores_no_state_from_before_the_last_comp
 
 TEST_F(LinearizabilityTest, record_outlives_its_timeout_only_after_a_repair) {
   add_operation(kSyn, kAcceptNew, 10ms);
-  add_operation(kLookup, kAcceptEstablished, 470ms);
+  add_operation(kLookup, kAcceptEstablished, 770ms);
   EXPECT_FALSE(is_accepted());
   partition_.handoffs.set_condition(true, TimePoint(100ms));
   EXPECT_FALSE(is_accepted());
@@ -72,10 +83,10 @@ TEST_F(LinearizabilityTest, record_outlives_its_timeout_only_after_a_repair) {
 
 TEST_F(LinearizabilityTest, copy_prolongs_a_record_only_until_the_last_handoff) {
   add_operation(kSyn, kAcceptNew, 10ms);
-  add_operation(kLookup, kAcceptEstablished, 470ms);
+  add_operation(kLookup, kAcceptEstablished, 770ms);
   partition_.copying.set_condition(true, TimePoint(100ms));
   EXPECT_FALSE(is_accepted());
-  partition_.handoffs.set_condition(true, TimePoint(400ms));
+  partition_.handoffs.set_condition(true, TimePoint(700ms));
   EXPECT_TRUE(is_accepted());
 }
 
@@ -93,7 +104,7 @@ TEST_F(LinearizabilityTest, only_a_right_reset_shortens_the_timeout_after_a_repa
   add_operation(kData, kAcceptEstablished, 30ms);
   partition_.repairs.set_condition(true, TimePoint(40ms));
   add_operation(kReset, kAcceptEstablished, 50ms);
-  add_operation(kLookup, kDropUnknown, 500ms);
+  add_operation(kLookup, kDropUnknown, 800ms);
   EXPECT_TRUE(is_accepted());
   flow_.operations[3].packet.sequence += 1'000'000;
   EXPECT_FALSE(is_accepted());

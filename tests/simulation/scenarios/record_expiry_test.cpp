@@ -1,8 +1,7 @@
-// Neither the time that a packet waits nor a change of the timeouts moves a record's expiry.
+// A record expires max_hold after its timeout, so a packet that was submitted in time finds it.
 
 #include "service/partition/partition_store.h"
 #include "simulation/scenarios/scenario.h"
-#include "support/known_issue.h"
 
 namespace flowring::simulation {
 namespace {
@@ -19,7 +18,7 @@ class RecordExpiryTest : public Scenario {
                                 .tcp_half_closed_ms = 3000,
                                 .tcp_closed_ms = 3000,
                                 .port_overrides = {}};
-    config.settings.max_hold = 2s;
+    config.settings.max_hold = kMaxHold;
     return config;
   }
 
@@ -28,16 +27,25 @@ class RecordExpiryTest : public Scenario {
     environment_.run_for(kIdleTimeout - 100ms);
   }
 
-  /// The packet waits behind `first_packet`, whose verdict the paused client does not read.
-  std::uint32_t submit_packet_before_polling_gap(const Packet& packet,
-                                                 const Packet& first_packet = kLookup) {
-    Process& client = simulation_.clients.get_process(0);
-    const auto cut = cut_data(interface_, client);
-    submit_packet(first_packet);
+  /// Returns `idle_time` after the connection's last packet, on the clock of its owner.
+  void open_idle_connection(Duration idle_time) {
+    open_connection();
+    environment_.run_for(a_.to_simulated_duration(idle_time));
+  }
+
+  /// The packet reaches no card in time, and its client does not poll until end_polling_gap().
+  std::uint32_t submit_packet_before_polling_gap(const Packet& packet = kData) {
+    decide_packet(kLookup);  // Renews the client's reading of the card's clock.
+    client_cut_ = cut_data(client_, interface_);
     const auto operation = submit_packet(packet);
-    client.pause_process();
-    network_.remove_cut(cut);
+    client_.pause_process();
     return operation;
+  }
+
+  void end_polling_gap() {
+    network_.remove_cut(client_cut_);
+    environment_.run_for(1ms);
+    client_.resume_process();
   }
 
   void set_idle_timeout(std::chrono::milliseconds timeout) {
@@ -52,6 +60,9 @@ class RecordExpiryTest : public Scenario {
   }
 
   static constexpr std::chrono::milliseconds kIdleTimeout = 4s;
+  static constexpr std::chrono::milliseconds kMaxHold = 2s;
+  Process& client_ = simulation_.clients.get_process(0);
+  Network::CutId client_cut_ = 0;
 };
 
 TEST_F(RecordExpiryTest, record_does_not_expire_while_its_packet_awaits_a_new_owner) {
@@ -133,55 +144,90 @@ TEST_F(RecordExpiryTest, record_does_not_expire_between_the_polls_for_two_steps)
   EXPECT_EQ(wait_for_verdict(fin), kAcceptEstablished);
 }
 
-// Only a poll sends the SYN-ACK, and no card can know that it waits.
-TEST_F(RecordExpiryTest, record_does_not_expire_while_its_packet_awaits_a_poll) {
-  Process& client = simulation_.clients.get_process(0);
-  decide_packet(kSyn);
-  const auto cut = cut_data(client, interface_);
-  const auto syn_ack = submit_packet(kSynAck);
-  client.pause_process();
+// For the owner, this run equals one without the packet.
+TEST_F(RecordExpiryTest, packet_that_awaits_a_poll_beyond_the_grace_period_is_refused) {
+  open_almost_expired_connection();
+  const auto data = submit_packet_before_polling_gap();
   environment_.run_for(7s);
-  network_.remove_cut(cut);
-  client.resume_process();
-  EXPECT_EQ(wait_for_verdict(syn_ack), kRefused);
-  EXPECT_KNOWN_ISSUE(EXPECT_EQ(wait_for_verdict(syn_ack), kAcceptEstablished));
+  end_polling_gap();
+  EXPECT_EQ(wait_for_verdict(data), kRefused);
+  EXPECT_EQ(decide_packet(kData), kDropUnknown);
 }
 
 TEST_F(RecordExpiryTest, new_owner_does_not_drop_a_packet_whose_record_expired_in_a_polling_gap) {
   open_almost_expired_connection();
-  const auto data = submit_packet_before_polling_gap(kData);
+  const auto data = submit_packet_before_polling_gap();
   environment_.run_for(4s);
   ASSERT_EQ(count_records(a_), 0);
   add_complete_replica(c_);
   commit_step(StepKind::kTransfer, c_);
-  simulation_.clients.get_process(0).resume_process();
+  end_polling_gap();
   EXPECT_EQ(wait_for_verdict(data), kRefused);
 }
 
 TEST_F(RecordExpiryTest, promoted_replica_does_not_drop_a_packet_whose_record_expired_in_a_gap) {
   open_almost_expired_connection();
-  const auto data = submit_packet_before_polling_gap(kData);
+  const auto data = submit_packet_before_polling_gap();
   environment_.run_for(4s);
   crash_and_repair(a_, c_);
-  simulation_.clients.get_process(0).resume_process();
+  end_polling_gap();
   EXPECT_EQ(wait_for_verdict(data), kRefused);
 }
 
-TEST_F(RecordExpiryTest, waiting_packet_is_not_dropped_after_a_later_one_has_deleted_its_record) {
+TEST_F(RecordExpiryTest, later_packet_of_another_client_ends_no_record_of_a_waiting_one) {
   open_almost_expired_connection();
   const auto cut = cut_data(interface_, a_);
   const auto data = submit_packet(kData);
   environment_.run_for(200ms);
-  EXPECT_EQ(decide_packet({PacketKind::kData, true}, kSecondIngress), kDropUnknown);
+  EXPECT_EQ(decide_packet(kLookup, kSecondIngress), kAcceptEstablished);
+  crash_and_repair(a_, c_);
+  network_.remove_cut(cut);
+  EXPECT_EQ(wait_for_verdict(data), kAcceptEstablished);
+}
+
+TEST_F(RecordExpiryTest, record_expires_at_the_end_of_its_grace_period) {
+  open_idle_connection(kIdleTimeout + kMaxHold - 15ms);
+  EXPECT_EQ(decide_packet(kLookup), kAcceptEstablished);
+  environment_.run_for(20ms);
+  EXPECT_EQ(decide_packet(kData), kDropUnknown);
+}
+
+TEST_F(RecordExpiryTest, packet_in_the_grace_period_restarts_the_timer_on_both_copies) {
+  open_idle_connection(kIdleTimeout + kMaxHold / 2);
+  EXPECT_EQ(decide_packet(kData), kAcceptEstablished);
+  crash_and_repair(a_, c_);
+  environment_.run_for(kIdleTimeout);
+  EXPECT_EQ(decide_packet(kData), kAcceptEstablished);
+}
+
+// Without a replica the sweep deletes nothing, so the packet is the first to find it expired.
+TEST_F(RecordExpiryTest, old_packet_that_finds_its_record_expired_is_refused) {
+  open_almost_expired_connection();
+  const auto data = submit_packet_before_polling_gap();
+  commit_repair(b_, nullptr);
+  environment_.run_for(kMaxHold + 500ms);
+  const auto cut = cut_data(c_, a_);
+  commit_entry([&](EntryBuilder& builder) {
+    builder.add_step({StepKind::kRepair, get_range(), kNoNode, c_.node_id});
+  });
+  end_polling_gap();
+  environment_.run_for(10ms);
   network_.remove_cut(cut);
   EXPECT_EQ(wait_for_verdict(data), kRefused);
 }
 
-TEST_F(RecordExpiryTest, unknown_packet_is_dropped_after_a_polling_gap_without_an_expiry) {
-  const auto data = submit_packet_before_polling_gap(kData);
-  environment_.run_for(4s);
-  simulation_.clients.get_process(0).resume_process();
+TEST_F(RecordExpiryTest, unknown_packet_is_dropped_after_a_wait_within_the_grace_period) {
+  const auto data = submit_packet_before_polling_gap();
+  environment_.run_for(kMaxHold * 9 / 10);
+  end_polling_gap();
   EXPECT_EQ(wait_for_verdict(data), kDropUnknown);
+}
+
+TEST_F(RecordExpiryTest, old_syn_opens_its_connection) {
+  const auto syn = submit_packet_before_polling_gap(kSyn);
+  environment_.run_for(2 * kMaxHold);
+  end_polling_gap();
+  EXPECT_EQ(wait_for_verdict(syn), kAcceptNew);
 }
 
 TEST_F(RecordExpiryTest, record_does_not_expire_while_its_packet_waits_behind_a_lookup) {
@@ -207,53 +253,46 @@ TEST_F(RecordExpiryTest, record_does_not_expire_while_its_packet_waits_behind_an
   EXPECT_EQ(wait_for_verdict(syn_ack), kAcceptEstablished);
 }
 
-TEST_F(RecordExpiryTest, record_does_not_expire_while_its_packet_awaits_a_poll_behind_a_payload) {
-  open_connection();
-  const auto fin = submit_packet_before_polling_gap(kFin, kData);
-  environment_.run_for(kIdleTimeout + 500ms);
-  simulation_.clients.get_process(0).resume_process();
+TEST_F(RecordExpiryTest, record_does_not_expire_while_its_packet_awaits_a_poll) {
+  open_almost_expired_connection();
+  const auto fin = submit_packet_before_polling_gap(kFin);
+  environment_.run_for(kMaxHold * 9 / 10);
+  end_polling_gap();
   EXPECT_EQ(wait_for_verdict(fin), kAcceptEstablished);
 }
 
 TEST_F(RecordExpiryTest, small_card_deletes_an_expired_record_within_a_second) {
-  open_almost_expired_connection();
-  environment_.run_for(1100ms);
-  EXPECT_KNOWN_ISSUE(EXPECT_EQ(count_records(a_), 0));
-  environment_.run_for(cluster_.config.settings.max_hold);
+  open_idle_connection(kIdleTimeout + kMaxHold - 15ms);
+  ASSERT_EQ(decide_packet(kLookup), kAcceptEstablished);
+  environment_.run_for(1s);
   EXPECT_EQ(count_records(a_), 0);
 }
 
-TEST_F(RecordExpiryTest, time_before_its_submission_is_no_wait_of_a_packet) {
-  open_connection();
-  Process& client = simulation_.clients.get_process(0);
-  environment_.run_for(a_.to_simulated_duration(kIdleTimeout - 25ms));
-  const auto cut = cut_data(interface_, client);
-  submit_packet(kLookup, kFirstIngress + 2);  // The client's ticks count only while one is pending.
-  client.pause_process();
-  network_.remove_cut(cut);
-  environment_.run_for(28ms);
+TEST_F(RecordExpiryTest, unknown_packet_does_not_share_the_age_of_an_earlier_one) {
+  const auto old_data = submit_packet_before_polling_gap();
+  environment_.run_for(2 * kMaxHold);
   const auto data = submit_packet(kData);
-  client.resume_process();
+  end_polling_gap();
+  EXPECT_EQ(wait_for_verdict(old_data), kRefused);
   EXPECT_EQ(wait_for_verdict(data), kDropUnknown);
-}
-
-TEST_F(RecordExpiryTest, late_packet_does_not_share_the_wait_of_an_earlier_one) {
-  open_almost_expired_connection();
-  a_.pause_process();
-  submit_packet(kLookup);
-  environment_.run_for(300ms);
-  const auto data = submit_packet(kData);
-  commit_repair(a_, c_);
-  EXPECT_EQ(wait_for_verdict(data), kDropUnknown);
-  a_.resume_process();
 }
 
 TEST_F(RecordExpiryTest, raised_timeout_revives_no_record) {
-  open_almost_expired_connection();
-  environment_.run_for(130ms);
+  open_idle_connection(kIdleTimeout + kMaxHold + 5ms);
   set_idle_timeout(60s);
   ASSERT_EQ(count_records(a_), 1);
   EXPECT_EQ(decide_packet(kData), kDropUnknown);
+}
+
+TEST_F(RecordExpiryTest, raised_max_hold_revives_no_record) {
+  open_idle_connection(kIdleTimeout + kMaxHold + 5ms);
+  const Settings settings = cluster_.get_state().get_settings();
+  Settings raised_settings = settings;
+  raised_settings.max_hold += 500ms;
+  commit_entry([&](EntryBuilder& builder) { builder.set_settings(raised_settings); });
+  ASSERT_EQ(count_records(a_), 1);
+  EXPECT_EQ(decide_packet(kData), kDropUnknown);
+  commit_entry([&](EntryBuilder& builder) { builder.set_settings(settings); });
 }
 
 TEST_F(RecordExpiryTest, raised_timeout_revives_no_record_in_a_later_copy) {
@@ -272,8 +311,7 @@ TEST_F(RecordExpiryTest, raised_timeout_revives_no_record_in_a_later_copy) {
 }
 
 TEST_F(RecordExpiryTest, raised_timeout_revives_no_record_that_expired_just_before_a_backfill) {
-  open_almost_expired_connection();
-  environment_.run_for(130ms);
+  open_idle_connection(kIdleTimeout + kMaxHold + 5ms);
   set_idle_timeout(60s);
   add_complete_replica(c_);
   commit_step(StepKind::kRemoveReplica, b_);
@@ -285,7 +323,7 @@ TEST_F(RecordExpiryTest, raised_timeout_revives_no_record_that_expired_just_befo
 TEST_F(RecordExpiryTest, raised_timeout_revives_no_record_of_the_last_reachable_card) {
   open_connection();
   commit_repair(b_, nullptr);
-  environment_.run_for(kIdleTimeout + 100ms);
+  environment_.run_for(kIdleTimeout + kMaxHold + 100ms);
   set_idle_timeout(1h);
   environment_.run_for(310s);  // The card then has forgotten the earlier timeouts.
   EXPECT_EQ(decide_packet(kData), kRefused);

@@ -29,7 +29,7 @@ class ResetValidationTest : public Scenario {
   }
 
   bool stays_open() {
-    environment_.run_for(cluster_.config.settings.timeouts.tcp_closed_ms * 1ms + 50ms);
+    environment_.run_for(get_lifetime(&Timeouts::tcp_closed_ms) + 50ms);
     return decide_packet(kLookup) == kAcceptEstablished;
   }
 

@@ -72,6 +72,10 @@ class Scenario : public testing::Test {
   /// Isolates `cards` together with the first client and interface card.
   Network::CutId isolate_with_ingress(const std::vector<const Process*>& cards);
 
+  /// Returns the idle time at which a record expires.
+  Duration get_lifetime(std::uint32_t Timeouts::*timeout_ms) const {
+    return cluster_.config.settings.timeouts.*timeout_ms * 1ms + cluster_.config.settings.max_hold;
+  }
   PartitionRange get_range() const { return {flow_.partition, flow_.partition + 1}; }
   const Assignment& get_assignment() const {
     return cluster_.get_state().get_assignment(flow_.partition);

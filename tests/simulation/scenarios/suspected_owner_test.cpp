@@ -32,12 +32,12 @@ class SuspectedOwnerTest : public Scenario {
   }
 
   Network::CutId successor_cut_;
-  const Duration timeout_ = cluster_.config.settings.timeouts.tcp_established_ms * 1ms;
+  const Duration lifetime_ = get_lifetime(&Timeouts::tcp_established_ms);
 };
 
 TEST_F(SuspectedOwnerTest, sweep_expires_no_record_whose_age_the_replica_lacks) {
   cut_data(a_, b_);
-  environment_.run_for(timeout_ + 1200ms);
+  environment_.run_for(lifetime_ + 900ms);
   expect_verdict_without_write();
   recover_from_retired_copy();
   EXPECT_TRUE(has_record_after(100ms));
@@ -45,7 +45,7 @@ TEST_F(SuspectedOwnerTest, sweep_expires_no_record_whose_age_the_replica_lacks) 
 
 TEST_F(SuspectedOwnerTest, packet_expires_no_record_whose_age_the_replica_lacks) {
   cut_data(a_, b_);
-  environment_.run_for(timeout_ + 1200ms);
+  environment_.run_for(lifetime_ + 900ms);
   EXPECT_EQ(decide_packet(kData), kTimeout);
   expect_verdict_without_write();
   recover_from_retired_copy();
@@ -54,7 +54,7 @@ TEST_F(SuspectedOwnerTest, packet_expires_no_record_whose_age_the_replica_lacks)
 
 TEST_F(SuspectedOwnerTest, packet_of_an_expired_record_runs_once_the_replica_has_its_age) {
   const auto cut = cut_data(a_, b_);
-  environment_.run_for(timeout_ + 1200ms);
+  environment_.run_for(lifetime_ + 900ms);
   const auto data = submit_packet(kData);
   const auto syn = submit_packet(kSyn);
   EXPECT_TRUE(stays_pending(data));
@@ -65,10 +65,10 @@ TEST_F(SuspectedOwnerTest, packet_of_an_expired_record_runs_once_the_replica_has
 
 TEST_F(SuspectedOwnerTest, unacknowledged_age_does_not_end_a_record_early) {
   cut_data(a_, b_);
-  environment_.run_for(timeout_ - 100ms);
+  environment_.run_for(lifetime_ - 100ms);
   expect_verdict_without_write();
   recover_from_retired_copy();
-  EXPECT_TRUE(has_record_after(timeout_ - 100ms));
+  EXPECT_TRUE(has_record_after(lifetime_ - 100ms));
 }
 
 TEST_F(SuspectedOwnerTest, resent_packet_overrides_the_effect_of_its_first_attempt) {
@@ -85,7 +85,7 @@ TEST_F(SuspectedOwnerTest, resent_packet_overrides_the_effect_of_its_first_attem
   recover_from_retired_copy();
   cluster_.injector.send_log(interface_);
   wait_for_verdict(reset);
-  EXPECT_TRUE(has_record_after(cluster_.config.settings.timeouts.tcp_closed_ms * 1ms + 50ms));
+  EXPECT_TRUE(has_record_after(get_lifetime(&Timeouts::tcp_closed_ms) + 50ms));
 }
 
 // The SYN-ACK leaves B's record steady, so only its re-sent flag delays the verdict.
@@ -101,16 +101,16 @@ TEST_F(SuspectedOwnerTest, resent_packet_that_changes_nothing_waits_for_the_new_
 
 TEST_F(SuspectedOwnerTest, releasing_owner_revokes_an_unacknowledged_age) {
   cut_data(a_, b_);
-  environment_.run_for(timeout_ - 100ms);
+  environment_.run_for(lifetime_ - 100ms);
   commit_step(StepKind::kTransfer, b_);
   expect_verdict_without_write();
   recover_from_retired_copy();
-  EXPECT_TRUE(has_record_after(timeout_ - 100ms));
+  EXPECT_TRUE(has_record_after(lifetime_ - 100ms));
 }
 
 TEST_F(SuspectedOwnerTest, owner_revokes_an_age_although_a_snapshot_skips_its_successors_term) {
   cut_data(a_, b_);
-  environment_.run_for(timeout_ - 100ms);
+  environment_.run_for(lifetime_ - 100ms);
   withhold_log(a_);
   a_.pause_process();
   expect_verdict_without_write();
@@ -118,19 +118,19 @@ TEST_F(SuspectedOwnerTest, owner_revokes_an_age_although_a_snapshot_skips_its_su
   cluster_.injector.send_log(a_, /*is_snapshot=*/true);
   environment_.run_for(2ms);
   a_.resume_process();
-  EXPECT_TRUE(has_record_after(timeout_ - 100ms));
+  EXPECT_TRUE(has_record_after(lifetime_ - 100ms));
 }
 
 TEST_F(SuspectedOwnerTest, age_stays_revoked_while_the_successor_loses_a_replica) {
   cut_data(a_, b_);
   cut_data(d_, b_);
-  environment_.run_for(timeout_ - 100ms);
+  environment_.run_for(lifetime_ - 100ms);
   commit_repair(a_, c_);
   commit_repair(c_, d_);
   EXPECT_EQ(decide_packet(kData), kAcceptEstablished);
   b_.crash_process(false);
   commit_repair(b_, e_);
-  EXPECT_TRUE(has_record_after(timeout_ - 100ms));
+  EXPECT_TRUE(has_record_after(lifetime_ - 100ms));
 }
 
 /// The owner bounds the number of a record's last write by those of other keys.

@@ -9,13 +9,13 @@ class UnreplicatedExpiryTest : public Scenario {
  protected:
   UnreplicatedExpiryTest() { open_connection(); }
 
-  const Duration timeout_ = cluster_.config.settings.timeouts.tcp_established_ms * 1ms;
+  const Duration lifetime_ = get_lifetime(&Timeouts::tcp_established_ms);
 };
 
 TEST_F(UnreplicatedExpiryTest, rule_9_retired_copy_does_not_expire_a_used_record) {
   cut_data(a_, b_);
   cut_data(c_, b_);
-  environment_.run_for(timeout_ + 1200ms);
+  environment_.run_for(lifetime_ + 900ms);
   // The owner expires only a record whose exact age the replica has acknowledged.
   ASSERT_EQ(count_records(a_), 1);
   commit_repair(a_, c_);
@@ -28,7 +28,7 @@ TEST_F(UnreplicatedExpiryTest, rule_9_retired_copy_does_not_expire_a_used_record
 }
 
 TEST_F(UnreplicatedExpiryTest, delayed_expiry_empties_both_copies_of_an_established_connection) {
-  environment_.run_for(timeout_ - 20ms);  // The replica receives the exact age.
+  environment_.run_for(lifetime_ - 20ms);  // The replica receives the exact age.
   const auto cut = cut_data(a_, b_);
   EXPECT_TRUE(environment_.run_until([&] { return count_records(a_) == 0; }, 5s));
   EXPECT_EQ(count_records(b_), 1);

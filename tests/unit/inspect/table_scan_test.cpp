@@ -1,4 +1,3 @@
-#include "support/known_issue.h"
 #include "unit/inspect/reader_fixture.h"
 
 namespace flowring::simulation {
@@ -65,7 +64,25 @@ TEST(TableScan, lists_a_record_that_a_waiting_packet_keeps) {
   fixture.cluster.network.remove_cut(cut);
   fixture.simulation.wait_for_results();
   ASSERT_EQ(flow.operations.back().verdict, kAcceptEstablished);
-  EXPECT_KNOWN_ISSUE(EXPECT_EQ(listed_flows.size(), 1));
+  EXPECT_EQ(listed_flows.size(), 1);
+}
+
+// A load adds the grace period to the listed time.
+TEST(TableScan, listed_time_excludes_the_grace_period) {
+  ReaderFixture fixture;
+  fixture.open_flows(1);
+  const auto list_remaining_s = [&] {
+    const TableScan& scan = start_scan(fixture).reader;
+    return finish_scan(fixture, scan).size() == 1 ? int{scan.get_records()[0].timeout_s} : -1;
+  };
+  const Settings& settings = fixture.cluster.config.settings;
+  const std::chrono::milliseconds timeout(settings.timeouts.udp_unreplied_ms);
+  fixture.environment.run_for(100ms);
+  EXPECT_EQ(list_remaining_s(), timeout / 1s - 1);
+  fixture.environment.run_for(timeout + settings.max_hold / 3);
+  EXPECT_EQ(list_remaining_s(), 0);
+  fixture.environment.run_for(settings.max_hold);
+  EXPECT_EQ(list_remaining_s(), -1);
 }
 
 TEST(TableScan, lists_each_flow_once_across_faults_and_table_growth) {
@@ -153,7 +170,7 @@ TEST(TableScan, stale_interface_card_does_not_hide_an_added_card) {
 TEST(TableScan, refreshes_no_timer_and_omits_expired_records) {
   ReaderFixture fixture;
   const FlowIndexes flows = fixture.open_flows(500);
-  fixture.environment.run_for(Timeouts{}.udp_unreplied_ms * 1ms - 500ms);
+  fixture.environment.run_for(Timeouts{}.udp_unreplied_ms * 1ms + Settings{}.max_hold - 500ms);
   EXPECT_EQ(list_flows(fixture), flows);
   fixture.environment.run_for(1s);
   EXPECT_THAT(list_flows(fixture), testing::IsEmpty());
