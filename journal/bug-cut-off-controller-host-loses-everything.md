@@ -1,5 +1,7 @@
 # A cut and a reboot of the controller's host lost every connection
 
+What this entry leaves open is now a [documented limit](limits-after-two-failures.md).
+
 **Found by** an independent test of the control plane's fixes.
 
 **How it showed.** Two hosts had 2 + 1 and 2 + 2 cards. The first, with the controller, lost its link and was rebooted 4 s later. All 1,000 connections were lost. With equal hosts, every earlier release did the same.

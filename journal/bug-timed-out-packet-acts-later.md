@@ -1,5 +1,7 @@
 # A packet that timed out can act after a second failure
 
+What this entry leaves open is now a [documented limit](limits-after-two-failures.md).
+
 **Open. Found by** a comparison of the manual's exceptions with the promises.
 
 **Symptom.** A deletion or RST reaches only the owner, and gets `timeout`. The replica takes over and accepts the connection's next packets. If it dies before its repair ends, the merge of the old owner's copy ends the connection.

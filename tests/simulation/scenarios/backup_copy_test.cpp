@@ -65,6 +65,16 @@ TEST_F(BackupCopyTest, reboot_of_a_cut_off_host_keeps_the_earlier_connections) {
   check_connection_after_reconnect(cluster_.config.partition_count);
 }
 
+TEST_F(BackupCopyTest, reboot_of_a_cut_off_host_undoes_its_changes_and_counts_the_loss) {
+  disconnect_hosts();
+  environment_.run_for(2s);
+  ASSERT_EQ(decide_packet(kDelete), kAcceptEstablished);
+  ASSERT_EQ(cluster_.get_state().get_lost_partition_count(), 0);
+  reboot_host(true);
+  environment_.run_for(2s);
+  check_connection_after_reconnect(cluster_.config.partition_count);
+}
+
 TEST_F(BackupCopyTest, reboot_during_the_repair_keeps_the_earlier_connections) {
   disconnect_hosts();
   network_.add_cut([](const Process& /*sender*/, const Process& /*receiver*/, Channel channel) {

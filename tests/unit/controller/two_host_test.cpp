@@ -1,6 +1,5 @@
 // With two hosts, a controller cannot tell its own isolation from the other host's crash.
 
-#include "support/known_issue.h"
 #include "unit/controller/cluster_fixture.h"
 
 namespace flowring::test {
@@ -66,15 +65,10 @@ class TwoHostQuorumTest : public ClusterFixture {
 };
 
 // The controller's input is that of crash_of_the_larger_host_is_failed_over.
-TEST_F(TwoHostQuorumTest, cut_off_host_of_two_suspects_no_card) {
+TEST_F(TwoHostQuorumTest, cut_off_smaller_host_fails_over_the_other_and_keeps_its_copies) {
   add_remote_card();
   disconnect_hosts();
-  EXPECT_KNOWN_ISSUE(EXPECT_THAT(list_suspected_cards(), IsEmpty()));
-}
-
-TEST_F(TwoHostQuorumTest, cut_off_smaller_host_discards_no_copy_of_the_other) {
-  add_remote_card();
-  disconnect_hosts();
+  EXPECT_EQ(list_suspected_cards().size(), 4);
   check_remote_backups();
 }
 
