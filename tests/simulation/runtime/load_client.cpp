@@ -103,6 +103,9 @@ void LoadClient::submit_due_packets() {
        next_due_time_ += packet_interval_) {
     const bool is_opening = reply_index_ ? submitted_count_ % kPacketsPerFloodReply != 0
                                          : submitted_count_ % kPacketsPerNewConnection == 0;
+    while (reply_index_ && unsaved_indexes_.contains(*reply_index_)) {
+      ++*reply_index_;
+    }
     if (!(is_opening && flood_tuple_count_ != 0
               ? submit_flood_segment(opened_count_ % flood_tuple_count_, Purpose::kFloodSyn)
           : is_opening ? submit_packet(opened_count_, false, Purpose::kOpening, next_due_time_)
@@ -129,6 +132,9 @@ bool LoadClient::submit_packet(std::uint32_t connection_index, bool is_reply, Pu
   descriptor.protocol = ip_protocol::kUdp;
   const std::uint64_t packet_id =
       kPurposeCount * due_time.time_since_epoch().count() + static_cast<std::uint64_t>(purpose);
+  if (purpose == Purpose::kOpening && !reply_index_) {
+    opening_indexes_[packet_id] = connection_index;
+  }
   return core_.submit((connection_index + (is_reply ? 1 : 0)) % core_.get_ingress_count(),
                       std::span(&std::as_const(descriptor), 1), packet_id, read_clock()) == 1;
 }
@@ -169,6 +175,10 @@ void LoadClient::record_result(const PacketResult& result) {
   }
   const bool is_saved = purpose == Purpose::kSaved;
   const TimePoint due_time{Duration(result.packet_id / kPurposeCount)};
+  if (const auto opening = opening_indexes_.extract(result.packet_id);
+      opening && action != Action::kAccept) {
+    unsaved_indexes_.insert(opening.mapped());
+  }
   if (action == Action::kRefused || action == Action::kTimeout) {
     ++(is_saved ? report_.failed_saved_packet_count : report_.failed_connection_count);
   } else if (result.verdict ==

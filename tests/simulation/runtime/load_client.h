@@ -1,5 +1,8 @@
 #pragma once
 
+#include <map>
+#include <set>
+
 #include "client/client_core.h"
 #include "simulation/runtime/cluster.h"
 
@@ -56,6 +59,10 @@ class LoadClient final : public Process {
   std::uint32_t opened_count_ = 0;
   /// During a flood, the next connection to get its first reply.
   std::optional<std::uint32_t> reply_index_;
+  /// By packet id, the connections whose first packet preceded the flood and has no result yet.
+  std::map<std::uint64_t, std::uint32_t> opening_indexes_;
+  /// Those whose first packet then failed. They get no reply.
+  std::set<std::uint32_t> unsaved_indexes_;
   std::uint32_t flood_tuple_count_ = 0;
   std::uint64_t submitted_count_ = 0;
   Duration packet_interval_{};
