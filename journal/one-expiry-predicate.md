@@ -64,4 +64,5 @@ If the policy admits such a packet as new, it opens a new connection, as in Linu
 
 Six cases of `RecordExpiryTest` fail on 0.3.0 for this rule, and the expected failures of the listing and the sweep pass. The simulator's checker lost its allowance of up to 100 ms
 for dating, and its excuse for a refusal after another packet's expiry. It now requires that a record lasts for the grace period and no longer, and that no packet
-within the timeout is dropped. 15,000 new seeds passed, 5,000 of them with embedded clients.
+within the timeout is dropped. 15,000 new seeds passed, 5,000 of them with embedded clients. Another 10,100 ran after
+the new handling of fragments and re-sent packets: five had a late fragment, one the timeout of a re-sent packet after a refusal, and none a failure of expiry.
