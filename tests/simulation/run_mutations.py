@@ -35,6 +35,8 @@ class Edit:
 MUTATIONS = {
     "lease": Edit(
         "service/replication/lease.h", "*request_time_ + duration_ / 4;", "TimePoint::max();"),
+    "undone_removal": Edit(
+        "controller/admin/admin_operation.cpp", "removes_members() ? !member->is_leaving :", ""),
     "rule_3_wait": Edit(
         "service/replication/lease_fences.cpp", "peer->granted_lease.get_expiry() <= now",
         "now == now"),

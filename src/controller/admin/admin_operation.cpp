@@ -287,7 +287,8 @@ class RemoveCardsOperation : public OperationBase<RemoveCardsCommand> {
       if (member == nullptr || (member->role == MemberRole::kController && !removes_members())) {
         continue;
       }
-      if (member->state == MemberState::kActive) {
+      // A poll does not follow every entry, so a resumed card may already be draining again.
+      if (removes_members() ? !member->is_leaving : member->state == MemberState::kActive) {
         throw std::invalid_argument(
             fmt::format("another command resumed or restarted {}", format_member_name(*member)));
       }
