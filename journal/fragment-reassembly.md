@@ -73,5 +73,6 @@ A spread datagram of n fragments takes n + 2 requests and n replicated results. 
 - *A withdrawal needs no write.* Two of the first 10,500 seeds disagreed. A client had left an isolated interface card and withdrawn its fragments. The partition then moved, and that card sent its old
   attempts to the new owner, which lacked the fence, because fences travel ahead of writes. They spoiled the next datagram. A re-sent request now writes a tombstone, and its reply waits for the replica.
 - *The fragment timeout bounds a request's life.* It restarts at each owner. After three moves, a first fragment with its verdict was still held when its interface card had timed it out, and gave that verdict to the
-  next datagram (one seed). A datagram now takes no fragment once one of its requests is `max_hold_ms` old.
+  next datagram (one seed). A datagram now takes no fragment once one of its requests may be `max_hold_ms` old. That age is only an upper bound: answering `timeout`
+  failed 1 of 14,000 seeds, in which a request of 3 ms counted as 291 ms old. So the owner redirects such requests, and the interface card sends the live ones again.
 - *A held fragment delays only itself.* A closing interface card waited `suspicion_timeout_ms` for one, while it rejected the other fragments and all other packets (one seed, 59 ms). It now ignores fragment requests.

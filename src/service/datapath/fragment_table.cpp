@@ -67,7 +67,8 @@ FragmentTable::Position FragmentTable::find_or_add_datagram(const Key& key,
       if (now < datagram.deadline) {
         return position;
       }
-      answer_fragments(position, make_verdict(Action::kTimeout, Reason::kUnavailable));
+      // A deadline can be early. The interface cards know the ages, and send live requests again.
+      answer_fragments(position, kRedirectReply);
       break;
     }
   }

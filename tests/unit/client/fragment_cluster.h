@@ -74,6 +74,8 @@ class FragmentCluster final : private FragmentTable::Listener {
   std::size_t request_count = 0;
   /// No request runs, as during a failover.
   bool is_stalled = false;
+  /// The owner overestimates the age of its next request by this much.
+  Duration age_error{};
   /// Replaces the verdict of each connection's request.
   std::optional<Verdict> refusal;
 
@@ -109,11 +111,12 @@ class FragmentCluster final : private FragmentTable::Listener {
     const auto* steps = std::get_if<Ipv6PacketSteps>(&pending.steps);
     if (steps != nullptr && steps->get_descriptor().kind == PacketKind::kFragmentRequest) {
       const Ipv6Request request = connections.hasher.make_request(steps->get_descriptor());
-      const RequestOrigin origin{.target = {.link = {}, .batch_id = next_batch_id_++},
-                                 .arrival_time = now_,
-                                 .device_path_id = pending.device_path_id,
-                                 .earlier_verdict = {},
-                                 .submission_ms = to_tick_ms(pending.time)};
+      const RequestOrigin origin{
+          .target = {.link = {}, .batch_id = next_batch_id_++},
+          .arrival_time = now_,
+          .device_path_id = pending.device_path_id,
+          .earlier_verdict = {},
+          .submission_ms = to_tick_ms(pending.time - std::exchange(age_error, {}))};
       held_requests_.emplace(origin.target.batch_id, pending);
       table.add_request({0, request.id}, decode_fragment_request(request).value(), origin, false,
                         now_);
@@ -136,7 +139,14 @@ class FragmentCluster final : private FragmentTable::Listener {
     const ReplyTarget& target = origin.target;
     const PendingRequest request = held_requests_.at(target.batch_id);
     held_requests_.erase(target.batch_id);
-    request.tracker->handle_verdict(request.id, reply, now_);
+    if (reply != kRedirectReply) {
+      request.tracker->handle_verdict(request.id, reply, now_);
+    } else if (now_ - request.time < settings.max_hold) {
+      requests_.push_back(request);
+    } else {
+      request.tracker->handle_verdict(request.id,
+                                      make_verdict(Action::kTimeout, Reason::kUnavailable), now_);
+    }
   }
   void commit_fragment_results(const FragmentTable::Key& key,
                                std::span<const FragmentTable::Reply> replies,

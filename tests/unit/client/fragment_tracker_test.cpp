@@ -178,6 +178,13 @@ TYPED_TEST(FragmentTrackerTest, request_that_may_have_timed_out_joins_no_later_d
   this->expect_datagram_verdicts();
 }
 
+TYPED_TEST(FragmentTrackerTest, request_whose_age_is_overestimated_joins_its_datagram) {
+  this->cluster_.age_error = this->cluster_.settings.max_hold;
+  this->submit_fragment(kFirst, kAccepted, 0);
+  this->submit_fragment(kRemainder, kAccepted, 1);
+  this->expect_datagram_verdicts();
+}
+
 TYPED_TEST(FragmentTrackerTest, duplicate_gets_the_verdict_until_its_datagram_is_complete) {
   for (const std::size_t client_index : {0, 1}) {
     for (const FragmentExtent& extent : {kFirst, kMiddle, kFirst}) {
