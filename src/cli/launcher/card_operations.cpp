@@ -12,6 +12,7 @@
 #include "cli/launcher/etcd.h"
 #include "cli/launcher/host_drain.h"
 #include "cli/launcher/host_join.h"
+#include "cli/launcher/host_rejoin.h"
 #include "cli/launcher/host_starter.h"
 #include "cli/launcher/launch.h"
 #include "cli/launcher/node_prober.h"
@@ -444,7 +445,12 @@ std::size_t restart_crashed_processes(const ClusterDirectory& directory) {
   // The supervisor would start the cards without checking which cluster gave them their ids.
   FileDescriptor suspension = directory.suspend_card_restarts();
   // Nothing waits for one process alone: it may need the others for a quorum.
-  for (const std::string& name : list_auxiliary_process_names(state)) restart_if_crashed(name);
+  std::vector<std::string> auxiliary_names = list_auxiliary_process_names(state);
+  if (const auto index = find_excluded_etcd_member(directory, state);
+      index && directory.has_pending_start()) {
+    std::erase(auxiliary_names, get_etcd_process_name(*index));  // The starter replaces it.
+  }
+  for (const std::string& name : auxiliary_names) restart_if_crashed(name);
   for (const DaemonConfig& daemon : directory.load_daemon_configs()) {
     if (daemon.role == MemberRole::kController) restart_if_crashed(get_process_name(daemon));
   }

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "base/text_file.h"
+#include "cli/launcher/etcd.h"
 #include "cli/launcher/stored_values.h"
 #include "daemon/start_record.h"
 #include "policy/policy_source.h"
@@ -23,6 +24,14 @@ bool has_started_before(const ClusterDirectory& directory) {
 
 std::string_view get_store_name(const HostState& state) {
   return state.uses_etcd ? "etcd" : "sqlite";
+}
+
+std::optional<std::size_t> find_restored_etcd_member(const ClusterDirectory& directory) {
+  if (!directory.has_host_state()) return std::nullopt;
+  for (const std::size_t index : list_local_etcd_members(directory.load_host_state())) {
+    if (is_etcd_data_copy(directory, index)) return index;
+  }
+  return std::nullopt;
 }
 
 void save_initial_values(const ClusterDirectory& directory, const InitialValues& values) {
@@ -89,6 +98,11 @@ InitialValues load_initial_values(const ClusterDirectory& directory) {
 
 void initialize_cluster(const ClusterDirectory& directory, InitOptions options) {
   const HostState previous_state = load_previous_state(directory);
+  const std::optional<std::size_t> restored_index = find_restored_etcd_member(directory);
+  const bool is_restored_peer = options.store.metadata_store.empty() &&
+                                options.store.controller_peers.empty() &&
+                                !options.values.policy_text && options.values.settings.empty() &&
+                                restored_index.value_or(0) != 0;
   if (options.host.address.empty() && has_started_before(directory)) {
     options.host.address = previous_state.address.ip_address;
   }
@@ -105,6 +119,11 @@ void initialize_cluster(const ClusterDirectory& directory, InitOptions options) 
         "directory={} has a cluster, which `flowring up` starts. To change its store, or to use a "
         "restored directory, run `flowring down` on every host and add --force",
         directory.get_path().string()));
+  }
+  if (is_restored_peer) {
+    mark_etcd_data_as_original(directory, *restored_index);
+    fmt::print("this host's etcd member votes with its restored data: run `flowring join`\n");
+    return;
   }
   PortAllocator ports(state.address.ip_address, state.address.port);
   const bool changes_store =
@@ -134,6 +153,7 @@ void initialize_cluster(const ClusterDirectory& directory, InitOptions options) 
     fs::remove(directory.get_path() / kStartRecordFileName);
     abandon_stores(directory, /*keeps_sqlite=*/false);
   }
+  if (restored_index && !changes_store) mark_etcd_data_as_original(directory, *restored_index);
   install_key(directory, key, state.address.ip_address);
   directory.save_host_state(state);
   if (!options.host.key_file.empty())

@@ -19,6 +19,11 @@ std::filesystem::path get_addition_marker_path(const ClusterDirectory& directory
   return directory.get_path() / name / "added-to-cluster";
 }
 
+/// The data stays the same member's when the cluster key changes, so the marker has a fixed key.
+LocalMarker get_data_marker(const ClusterDirectory& directory, std::size_t member_index) {
+  return {directory.get_path() / get_etcd_process_name(member_index) / "original", ClusterKey{}};
+}
+
 std::unique_ptr<httplib::SSLClient> make_client(const ClusterDirectory& directory,
                                                 const EtcdMember& member) {
   const TlsFiles files = directory.get_tls_files();
@@ -63,6 +68,21 @@ std::vector<std::size_t> list_local_etcd_members(const HostState& state) {
     if (state.etcd_members[index].ip_address == state.address.ip_address) indexes.push_back(index);
   }
   return indexes;
+}
+
+bool has_etcd_data(const ClusterDirectory& directory, std::size_t member_index) {
+  return std::filesystem::exists(directory.get_path() / get_etcd_process_name(member_index) /
+                                 "member" / "wal");
+}
+
+bool is_etcd_data_copy(const ClusterDirectory& directory, std::size_t member_index) {
+  return has_etcd_data(directory, member_index) &&
+         get_data_marker(directory, member_index).is_copy();
+}
+
+void mark_etcd_data_as_original(const ClusterDirectory& directory, std::size_t member_index) {
+  std::filesystem::create_directory(directory.get_path() / get_etcd_process_name(member_index));
+  get_data_marker(directory, member_index).create_file();
 }
 
 std::vector<std::string> make_etcd_arguments(const ClusterDirectory& directory,

@@ -16,6 +16,16 @@ std::string get_etcd_process_name(std::size_t member_index);
 /// Returns the indexes of the members of `state.etcd_members` that run on this host.
 std::vector<std::size_t> list_local_etcd_members(const HostState& state);
 
+/// Returns whether the member has a Raft log, with which it starts as the member that it was.
+bool has_etcd_data(const ClusterDirectory& directory, std::size_t member_index);
+
+/// Returns whether the member's data was copied or restored, so that it may lack entries and votes
+/// that the member has acknowledged. False without a marker, as in the data of an earlier release.
+bool is_etcd_data_copy(const ClusterDirectory& directory, std::size_t member_index);
+
+/// Records that the member's data on this disk is its newest.
+void mark_etcd_data_as_original(const ClusterDirectory& directory, std::size_t member_index);
+
 /// Returns the command line of a member that accepts only the cluster's certificates.
 std::vector<std::string> make_etcd_arguments(const ClusterDirectory& directory,
                                              const HostState& state, std::size_t member_index);

@@ -264,6 +264,8 @@ void follow_later_start(const ClusterDirectory& directory, const json& bootstrap
   state.start_generation = std::max(state.start_generation, generation);
   if (get_service_options(state, source.controllers) == previous_options) {
     directory.save_host_state(state);
+    // After an `init`, the first host's member may admit one without data.
+    if (find_excluded_etcd_member(directory, state)) start_etcd_members(directory, state, launch);
     return;
   }
   const bool had_supervisor = directory.is_process_running(kSupervisorProcessName);

@@ -3,9 +3,11 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <cstdio>
 
 #include "admin/http_error.h"
 #include "admin/status_json.h"
+#include "cli/launcher/cluster_init.h"
 #include "cli/launcher/etcd.h"
 
 namespace flowring {
@@ -48,21 +50,25 @@ CardId find_first_controller_id(const HostState& state, const json& members) {
   return lowest_id;
 }
 
-void replace_etcd_member(const ClusterDirectory& directory, const HostState& state,
-                         std::size_t index, Launch& launch) {
-  const std::string name = get_etcd_process_name(index);
-  const auto is_healthy = [&](const EtcdMember& member) {
-    return is_etcd_healthy(directory, member);
-  };
-  launch.remove_process(name);
-  fmt::print(stderr, "{} cannot rejoin with its data (see {}): replacing that member\n", name,
-             directory.get_log_path(name).string());
-  launch.wait_until("the other etcd members have a quorum, and accept a new " + name, [&] {
-    const auto peer = std::ranges::find_if(state.etcd_members, is_healthy);
-    return peer != state.etcd_members.end() && reset_etcd_member(directory, state, index, *peer);
+/// Returns why the only member of this host must not vote with its data, or "".
+std::string find_exclusion_reason(const ClusterDirectory& directory, const HostState& state,
+                                  std::size_t index) {
+  if (is_etcd_data_copy(directory, index)) return "has a copy of its data, which may be old";
+  if (has_etcd_data(directory, index) || is_only_host(directory) ||
+      is_loopback_address(state.address.ip_address)) {
+    return {};
+  }
+  // A running peer rejects a member without data that has started before.
+  const bool has_peer = std::ranges::any_of(state.etcd_members, [&](const EtcdMember& member) {
+    return is_etcd_started(directory, member);
   });
-  launch.restart_process(name);
-  launch.wait_until(name + " has caught up", [&] { return is_healthy(state.etcd_members[index]); });
+  return has_peer ? "" : "has no data";
+}
+
+void report_exclusion(std::size_t index, const std::string& reason) {
+  // fmt::print() would throw once the terminal is gone.
+  std::fprintf(stderr, "%s %s: replacing that member when the other two have a quorum\n",
+               get_etcd_process_name(index).c_str(), reason.c_str());
 }
 
 }  // namespace
@@ -148,6 +154,18 @@ void start_etcd_members(const ClusterDirectory& directory, const HostState& stat
   const std::vector<std::size_t> indexes = list_local_etcd_members(state);
   const std::vector<EtcdMember>& members = state.etcd_members;
   if (indexes.empty()) return;
+  if (indexes.size() == 1) {
+    if (const std::string reason = find_exclusion_reason(directory, state, indexes.front());
+        !reason.empty()) {
+      report_exclusion(indexes.front(), reason);
+      std::fprintf(stderr, "that takes `up` or `join` on both other controller hosts. %s\n",
+                   has_etcd_data(directory, indexes.front())
+                       ? "If one of them has lost its data too, run `flowring down` and `flowring "
+                         "init --force` here, and repeat this command"
+                       : "A new cluster needs `flowring init` on the first host");
+      return;
+    }
+  }
   const auto is_healthy = [&](const EtcdMember& member) {
     return is_etcd_healthy(directory, member);
   };
@@ -170,8 +188,20 @@ void start_etcd_members(const ClusterDirectory& directory, const HostState& stat
     // A peer rejects a member without data also while it has no quorum.
     const bool has_peer = indexes.size() > 1 || std::ranges::any_of(members, is_started);
     if (exited_indexes.size() != 1 || !has_peer) throw;
-    replace_etcd_member(directory, state, exited_indexes.front(), launch);
+    const std::string name = get_etcd_process_name(exited_indexes.front());
+    launch.remove_process(name);
+    report_exclusion(exited_indexes.front(), fmt::format("cannot rejoin with its data (see {})",
+                                                         directory.get_log_path(name).string()));
   }
+}
+
+std::optional<std::size_t> find_excluded_etcd_member(const ClusterDirectory& directory,
+                                                     const HostState& state) {
+  for (const std::size_t index : list_local_etcd_members(state)) {
+    if (!std::filesystem::exists(directory.get_pid_path(get_etcd_process_name(index))))
+      return index;
+  }
+  return std::nullopt;
 }
 
 }  // namespace flowring

@@ -8,6 +8,7 @@
 #include "base/text_file.h"
 #include "cli/launcher/cluster_init.h"
 #include "cli/launcher/etcd.h"
+#include "cli/launcher/host_rejoin.h"
 #include "cli/launcher/host_starter.h"
 #include "client/client_config.h"
 #include "daemon/start_record.h"
@@ -38,7 +39,7 @@ std::vector<std::string> list_names_with_prefix(const ClusterDirectory& director
 /// Returns whether the cluster has run before, as far as this host knows.
 bool is_later_start(const ClusterDirectory& directory, const HostState& state, bool is_join,
                     const StartReport& report) {
-  const bool was_member = is_join ? directory.get_original_marker().is_valid()
+  const bool was_member = is_join ? directory.get_original_marker().is_valid() || is_copy(directory)
                                   : read_start_record(directory.get_path()) != 0;
   if (!report.cluster_id.empty()) {
     return report.start_generation != 0 && (is_join || was_member || state.is_initialized);
@@ -159,7 +160,11 @@ StartOutcome finish_host_start(const ClusterDirectory& directory, const HostOpti
   bool has_joined = false;
   try {
     launch.wait_until(
-        [&] {
+        [&]() -> std::string {
+          if (const auto index = find_excluded_etcd_member(directory, state)) {
+            return "the other etcd members have a quorum, and accept a new " +
+                   get_etcd_process_name(*index);
+          }
           const std::string& reason = watcher.get_report().wait_reason;
           return reason.empty() ? "every started process has joined the cluster"
                                 : "the cluster starts: " + reason;

@@ -306,6 +306,14 @@ void Launch::restart_etcd_member(std::size_t member_index) {
   ports_.lock_port(state_.etcd_members.at(member_index).client_port);
   ports_.lock_port(state_.etcd_members.at(member_index).peer_port);
   const std::string name = get_etcd_process_name(member_index);
+  // Members that share a directory are restored together, and so agree.
+  if (list_local_etcd_members(state_).size() == 1) {
+    if (is_etcd_data_copy(directory_, member_index)) {
+      throw std::runtime_error(fmt::format(
+          "the data of {} is a copy: run `flowring down`, and this host's `up` or `join`", name));
+    }
+    mark_etcd_data_as_original(directory_, member_index);
+  }
   // A process inherits the CPUs of the thread that starts it.
   std::async(std::launch::async, [&] {
     const std::vector<int> cpus =
