@@ -57,6 +57,8 @@ MUTATIONS = {
     "merge_gap": Edit(
         "service/replication/stream_receiver.cpp",
         "partition.get_results().add_gap(0, now_ms);", "(void)now_ms;"),
+    "unfinished_backfill_results": Edit(
+        "service/replication/stream_receiver.cpp", "chain.has_copied_results = true;", ""),
     "previous_record": Edit(
         "conntrack/resent_packet.h", "if (!verdict && !attempts.later_writes.empty())",
         "if (false)"),

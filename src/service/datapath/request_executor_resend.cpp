@@ -26,8 +26,10 @@ std::uint32_t get_write_group(const FlowId& id, std::uint64_t packet_number) {
 EarlierAttempts RequestExecutor::find_attempts(Partition& partition, const FlowId& id,
                                                const RequestOrigin& origin, TimePoint now) {
   const std::uint32_t now_ms = to_tick_ms(now);
+  const bool may_lack_writes =
+      !partition.is_complete() && partition.get_results().has_copied_results;
   EarlierAttempts attempts = result_index_.find_attempts(
-      partition.get_results(),
+      may_lack_writes ? ResultChain{} : partition.get_results(),
       {partition.get_id(), get_flow_tag(id), origin.packet_number, now_ms - origin.first_send_ms},
       now_ms);
   // A write of rule 9 brings an entry without the results of its earlier writes.

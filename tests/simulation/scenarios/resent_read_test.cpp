@@ -198,6 +198,25 @@ TEST_F(ResentDatagramTest, it_keeps_an_earlier_lookup_before_the_deletion_too) {
             (std::vector{kAcceptEstablished, kAcceptEstablished, kDropUnknown, kAcceptNew}));
 }
 
+// The policy that decided the datagram is gone, which must not continue the search.
+TEST_F(ResentDatagramTest, it_takes_no_record_from_before_its_submission_after_a_policy_load) {
+  const auto load_policy = [&](std::uint16_t denied_port) {
+    commit_entry([&](EntryBuilder& builder) {
+      builder.stage_policy(make_policy_text(denied_port));
+      builder.activate_policy();
+    });
+  };
+  load_policy(8002);  // It has a rule ahead of the established one.
+  delete_from_other_ingress();
+  ASSERT_EQ(decide_packet(kData, kSecondIngress), kAcceptNew);
+  ASSERT_EQ(decide_packet({PacketKind::kData, true}, kSecondIngress), kAcceptEstablished);
+  lose_verdicts();
+  const auto first = submit_packet(kData);
+  submit_packet(kDelete);
+  load_policy(0);
+  EXPECT_EQ(wait_for_second_attempts(first), (std::vector{kTimeout, kAcceptEstablished}));
+}
+
 TEST_F(ResentDatagramTest, it_is_not_accepted_by_a_deleted_record_if_its_owner_refused_it) {
   EXPECT_EQ(wait_for_second_attempts(lose_refusal(kData, kFirstIngress)),
             (std::vector{kTimeout, kAcceptNew}));

@@ -194,6 +194,53 @@ TEST_F(WriteResultTest, packet_first_sent_after_a_polling_gap_survives_its_inter
   EXPECT_EQ(resend_packet(), kAcceptEstablished);
 }
 
+/// A backfill takes several steps, so its results can arrive without their entries.
+class PartialBackfillTest : public Scenario {
+ protected:
+  PartialBackfillTest() : Scenario(make_slow_config()) {}
+
+  static ClusterConfig make_slow_config() {
+    ClusterConfig config = make_config();
+    config.cpu_costs.table_entry = 25us;
+    return config;
+  }
+
+  /// Opens flows of the partition that a backfill sends before `flow_`.
+  void open_earlier_flows(int flow_count) {
+    Clients& clients = simulation_.clients;
+    const auto get_id = [&](const Flow& flow) {
+      return clients.visit_request(flow, [](const auto& request) { return request.id; });
+    };
+    for (Flow flow{.port = 10'000}; flow_count != 0; ++flow.port) {
+      flow.index = static_cast<std::uint16_t>(clients.get_flows().size());
+      const FlowId id = get_id(flow);
+      if (get_partition(id.get_hash(), cluster_.config.partition_count) == flow_.partition &&
+          id.get_position() < get_id(flow_).get_position()) {
+        clients.submit_packet(clients.add_flow(flow), kSyn, kSecondIngress);
+        --flow_count;
+      }
+    }
+    simulation_.wait_for_results();
+  }
+};
+
+// Seed 86005637. B's retired copy lacks the FIN, so its result must not count.
+TEST_F(PartialBackfillTest, result_of_an_unfinished_backfill_gives_no_verdict) {
+  open_connection();
+  open_earlier_flows(200);
+  cut_data(a_, b_);
+  const auto fin = submit_packet(kFin);
+  withhold_log(interface_);
+  commit_repair(b_, c_);
+  const auto has_results = [&] {
+    return c_.get_card().get_store().find_partition(flow_.partition)->get_results().position != 0;
+  };
+  ASSERT_TRUE(environment_.run_until(has_results, 50ms));
+  crash_and_repair(a_, d_);
+  cluster_.injector.send_log(interface_);
+  EXPECT_EQ(wait_for_verdict(fin), kTimeout);
+}
+
 class DatagramResultTest : public WriteResultTest {
  protected:
   DatagramResultTest() : WriteResultTest(FlowType::kUdp) {}
