@@ -31,17 +31,25 @@ void RefusalMonitor::observe_message(ByteSpan message, TimePoint now) {
 
 bool RefusalMonitor::explains_timeout(const Flow& flow, const Operation& operation,
                                       Duration max_hold) const {
-  const auto has_same_ingress = [&](const Operation& other) {
-    return other.ingress_id == operation.ingress_id;
+  const auto may_write = [](const Operation& other) {
+    return other.packet.kind != PacketKind::kRelatedLookup;
   };
-  // An interface card reports a refusal for `max_hold`, and an owner remembers that for as long.
-  // Their clocks may be slow.
-  const auto refusal = refusal_times_.lower_bound(operation.start_time - max_hold * 204 / 100);
+  const bool has_next_write = std::any_of(
+      &operation + 1, flow.operations.data() + flow.operations.size(), [&](const Operation& other) {
+        return other.ingress_id == operation.ingress_id && may_write(other);
+      });
+  const bool has_concurrent_write =
+      std::ranges::any_of(flow.operations, [&](const Operation& other) {
+        return other.ingress_id != operation.ingress_id && may_write(other) &&
+               other.end_time >= operation.start_time;
+      });
+  // Without a concurrent write, only the packet's own refusal matters. Otherwise an interface card
+  // reports any refusal for `max_hold`, and an owner remembers that for as long, on slow clocks.
+  const auto refusal = refusal_times_.lower_bound(
+      operation.start_time - (has_concurrent_write ? max_hold * 204 / 100 : Duration()));
   return operation.verdict == make_verdict(Action::kTimeout, Reason::kUnavailable) &&
-         operation.is_resent && refusal != refusal_times_.end() &&
-         *refusal < operation.resend_time &&
-         std::any_of(&operation + 1, flow.operations.data() + flow.operations.size(),
-                     has_same_ingress);
+         operation.is_resent && has_next_write && refusal != refusal_times_.end() &&
+         *refusal < operation.resend_time;
 }
 
 }  // namespace flowring::simulation
