@@ -52,6 +52,7 @@ A cheaper filter in the client would be as inexact as the sequencer.
 | Once the last reachable card made no writes, it logged no RST, but still advanced the numbers. One of 24,000 seeds then dropped a re-sent RST as stale, by a later segment of its ingress | That card logs the verdict or the refusal of an RST on its own copy. Refusing every RST would not help, since the second attempt would still be decided after that segment |
 | A packet whose verdict needed a replaced policy counted as one that would change the record, so the search went on to a record from before its submission. One seed got `new` for `established` | It gets `timeout`. A packet that could open a connection also passes no change of the policy, since the old one may have denied it |
 | A backfill's results precede its entries. If its sender died between them, the new owner answered a FIN from its result, and merged the record without that FIN | The results of an unfinished backfill are not used, and a merge discards them. Ignoring all results of an incomplete owner was simpler, but four scenarios then lost a verdict that was certain |
+| The refusal of a SYN on a dirty record waited for a dead replica. The repair discarded it, and the second attempt timed out behind its next write (seed 86000906) | A refusal does not wait for the replica |
 | The first batch of a link is always late, which would set the bit after every failover | It has no deadline and nothing overtakes it, so it is redirected instead |
 | A late packet could be overtaken by a write whose reply a repair then discarded. Its next attempt was not marked as re-sent, and ran after that write. The sequencer had hidden this | The interface card marks it, or refuses it during a transfer (`LatePacketTest`) |
 | A client that does not poll can send the next write later than `max_hold_ms` after a refusal | A packet of that age uses only the next write's own record |
@@ -76,7 +77,7 @@ A cheaper filter in the client would be as inexact as the sequencer.
 The simulator checks the order of verdicts, and 40% of its seeds send longer bursts on one ingress per client. Two of 40,000 seeds then gave a saved packet `timeout` under a single failure, both through the refusal bit.
 
 - In one, an interface card had failed over 200 ms earlier. It counted the packets of the closed session as refused, although no later packet of theirs can run. It no longer does.
-- In the other, as in one seed of the prototype, the table was full. That is the price of the bit. The checker now permits such a timeout if it saw a refusal on the wire shortly before, and the ingress has a later packet of the flow.
+- In the other, as in one seed of the prototype, the table was full. That is the price of the bit. The checker now permits such a timeout if the ingress has a later packet of the flow that may write, and it saw a refusal on the wire since the submission, or shortly before if another ingress may have written meanwhile.
 
 Under a flood the bit is always set. A failover then times out a read whose record another ingress closed or replaced just before the next write. A bit for each flow would avoid that, but costs a cache miss for each write, and a flood would fill its table.
 

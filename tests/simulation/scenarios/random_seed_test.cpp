@@ -65,7 +65,7 @@ TEST(RandomSeedTest, fixed_seeds_pass_with_failure_domains) {
 // See journal/bug-three-seeds-give-a-wrong-udp-verdict.md.
 TEST(RandomSeedTest, seeds_that_once_failed_pass) {
   for (const std::uint64_t seed :
-       {9004298, 31006397, 31008992, 31010957, 41010108, 52043808, 52049986, 52053979}) {
+       {9004298, 31006397, 31008992, 31010957, 41010108, 52043808, 52049986, 52053979, 86000906}) {
     EXPECT_THAT(run_seeds({.first_seed = seed}).failures, testing::IsEmpty());
   }
 }
