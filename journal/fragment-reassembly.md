@@ -76,3 +76,9 @@ A spread datagram of n fragments takes n + 2 requests and n replicated results. 
   next datagram (one seed). A datagram now takes no fragment once one of its requests may be `max_hold_ms` old. That age is only an upper bound: answering `timeout`
   failed 1 of 14,000 seeds, in which a request of 3 ms counted as 291 ms old. So the owner redirects such requests, and the interface card sends the live ones again.
 - *A held fragment delays only itself.* A closing interface card waited `suspicion_timeout_ms` for one, while it rejected the other fragments and all other packets (one seed, 59 ms). It now ignores fragment requests.
+
+## A remaining limit
+
+The fragments at the owner cannot tell a lost fragment from one that waits for a failover. `up` chooses at least 500 ms and three suspicion timeouts, which covers a failed card.
+With exactly three, 1 of 3,000 seeds lost a spread datagram: a one-way cut of a single link took 4.6 suspicion timeouts to resolve. That needs a `suspicion_timeout_ms` above 100. From 250 on,
+`max_hold_ms` is four suspicion timeouts, so such a cut fails unfragmented packets too. The simulator excuses it only with the short timeout, and after such a cut.

@@ -1,6 +1,7 @@
 #include "simulation/checks/datagram_history.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "simulation/simulation.h"
 
@@ -24,6 +25,7 @@ std::string find_wrong_verdict(const DatagramHistory& datagram, Duration fragmen
   const TimePoint start_time =
       std::ranges::min(datagram.operations, {}, &FragmentOperation::start_time).start_time;
   bool has_accepted_fragment = false;
+  std::optional<Verdict> datagram_verdict;
   for (const FragmentOperation& operation : datagram.operations) {
     const Verdict verdict = *operation.verdict;
     has_accepted_fragment |= get_action(verdict) == Action::kAccept;
@@ -35,9 +37,12 @@ std::string find_wrong_verdict(const DatagramHistory& datagram, Duration fragmen
       continue;
     } else if (operation.end_time < datagram.get_completion_time()) {
       return "a verdict before the datagram is complete";
-    } else if (verdict != datagram.expected_verdict &&
-               // A duplicate may meet a first fragment whose datagram has completed elsewhere.
-               (verdict != kDropInvalid || datagram.operations.size() == datagram.fragment_count)) {
+    } else if (datagram.is_expected(verdict)) {
+      if (std::exchange(datagram_verdict, verdict).value_or(verdict) != verdict) {
+        return "different verdicts";
+      }
+    } else if (verdict != kDropInvalid || datagram.operations.size() == datagram.fragment_count) {
+      // Only a duplicate may meet a first fragment whose datagram has completed elsewhere.
       return "a wrong verdict";
     }
   }
@@ -53,11 +58,12 @@ std::string find_wrong_verdict(const DatagramHistory& datagram, Duration fragmen
 std::string find_broken_expectation(const DatagramHistory& datagram,
                                     const Expectations& expectations) {
   const TimePoint completion_time = datagram.get_completion_time();
-  if (completion_time == TimePoint::max() || expectations.allows_unavailability) {
+  if (completion_time == TimePoint::max() || expectations.allows_unavailability ||
+      expectations.allows_orphans) {
     return "";
   }
   const auto has_verdict = [&](const FragmentOperation& operation) {
-    return operation.verdict == datagram.expected_verdict ||
+    return datagram.is_expected(*operation.verdict) ||
            (expectations.allows_full_table && is_lack_of_room(get_reason(*operation.verdict)));
   };
   const auto is_punctual = [&](const FragmentOperation& operation) {
@@ -82,7 +88,7 @@ TimePoint DatagramHistory::get_completion_time() const {
 std::string format_datagram(const DatagramHistory& datagram) {
   std::string text =
       fmt::format("datagram of {} fragments that expects {}", datagram.fragment_count,
-                  format_verdict(datagram.expected_verdict));
+                  format_verdict(datagram.expected_verdicts.front()));
   for (const FragmentOperation& operation : datagram.operations) {
     text += fmt::format("\n  fragment {} on ingress {}, {:.3f} to {:.3f} ms: {}", operation.index,
                         operation.ingress_id, to_milliseconds(operation.start_time),

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <string>
 #include <vector>
@@ -24,10 +25,13 @@ struct FragmentOperation {
 struct DatagramHistory {
   /// Of the whole datagram. One that `operations` lacks was lost.
   std::uint32_t fragment_count = 0;
-  /// The verdict of the reassembled datagram.
-  Verdict expected_verdict{};
+  /// The verdicts that the reassembled datagram may have.
+  std::vector<Verdict> expected_verdicts = {};
   std::vector<FragmentOperation> operations = {};
 
+  bool is_expected(Verdict verdict) const {
+    return std::ranges::count(expected_verdicts, verdict) != 0;
+  }
   /// Returns when its last missing fragment was submitted, or TimePoint::max().
   TimePoint get_completion_time() const;
 };

@@ -1,6 +1,7 @@
 #include "simulation/random/fragment_workload.h"
 
 #include "packet/checksum.h"
+#include "simulation/random/workload.h"
 
 namespace flowring::simulation {
 namespace {
@@ -13,8 +14,10 @@ constexpr Duration kMaxSpread = 12ms;
 FragmentWorkload::FragmentWorkload(Simulation& simulation, std::uint32_t source_count)
     : simulation_(simulation) {
   for (std::uint32_t index = 0; index < source_count; ++index) {
-    Flow& flow = simulation.clients.add_flow({FlowType::kUdp, random_.draw_boolean(0.4)});
-    start_datagram(sources_.emplace_back(Source{&flow, index << 16U}));
+    Flow flow{FlowType::kUdp, random_.draw_boolean(0.4)};
+    flow.port = random_.draw_boolean(0.3) ? random_.draw_element(kDeniablePorts) : flow.port;
+    start_datagram(sources_.emplace_back(
+        Source{&simulation.clients.add_flow(flow), index << 16U, random_.draw_boolean(0.6)}));
   }
 }
 
@@ -51,7 +54,8 @@ std::vector<ParsedPacket> FragmentWorkload::draw_fragments(const Source& source,
   flow.index += is_valid ? Clients::kUnrecordedZone : 0;
   const std::uint32_t fragment_count = source.datagram.fragment_count;
   // Random shares of the checksum make a mixture of two datagrams corrupt.
-  std::uint32_t sum = source.datagram.expected_verdict == kDropInvalid ? 1 : 0;
+  std::uint32_t sum = source.datagram.is_expected(kDropInvalid) ? 1 : 0;
+  const bool is_from_server = source.has_replies && random_.draw_boolean(0.3);
   std::vector<ParsedPacket> fragments;
   for (std::uint32_t index = 0; index < fragment_count; ++index) {
     const bool is_last = index + 1 == fragment_count;
@@ -65,7 +69,8 @@ std::vector<ParsedPacket> FragmentWorkload::draw_fragments(const Source& source,
                         {index == 0 ? kSum : kPart, static_cast<std::uint16_t>(share)}};
       return ParsedPacket(steps);
     };
-    const Packet packet{index == 0 ? PacketKind::kData : PacketKind::kLaterFragment};
+    const Packet packet{index == 0 ? PacketKind::kData : PacketKind::kLaterFragment,
+                        is_from_server};
     fragments.push_back(std::visit(make_fragment, Clients::make_descriptor(flow, packet)));
   }
   return fragments;
@@ -77,8 +82,14 @@ void FragmentWorkload::start_datagram(Source& source) {
   }
   const std::uint32_t fragment_count = random_.draw_integer(2, 4);
   const bool is_corrupt = random_.draw_boolean(0.25);
-  source.datagram = {fragment_count, is_corrupt ? kDropInvalid : kAcceptNew,
-                     draw_operations(fragment_count)};
+  std::vector<Verdict> verdicts{is_corrupt ? kDropInvalid : kAcceptNew};
+  if (!is_corrupt && source.has_replies) {
+    verdicts.push_back(kAcceptEstablished);
+  }
+  if (!is_corrupt && std::ranges::count(kDeniablePorts, source.unopened_flow->port) != 0) {
+    verdicts.push_back(kDropPolicy);
+  }
+  source.datagram = {fragment_count, verdicts, draw_operations(fragment_count)};
   source.pending_count = source.datagram.operations.size();
   const std::vector<ParsedPacket> fragments =
       draw_fragments(source, !is_corrupt && source.pending_count >= fragment_count);
@@ -120,7 +131,7 @@ void FragmentWorkload::finish_datagram(Source& source) {
     source.datagram_id += get_action(*operation.verdict) == Action::kTimeout ? 1 : 0;
   }
   const bool is_valid =
-      datagram.expected_verdict == kAcceptNew && datagram.get_completion_time() != TimePoint::max();
+      datagram.is_expected(kAcceptNew) && datagram.get_completion_time() != TimePoint::max();
   if (!is_valid && !is_stopped_) {
     simulation_.clients.submit_packet(*source.unopened_flow, source.unopened_flow->make_lookup(),
                                       datagram.operations.front().ingress_id);

@@ -21,6 +21,8 @@ class FragmentWorkload {
     /// linearizability check finds a record that one of them creates.
     Flow* unopened_flow;
     std::uint32_t datagram_id;
+    /// Its valid datagrams travel in both directions, so most belong to a saved connection.
+    bool has_replies;
     DatagramHistory datagram{};
     std::size_t pending_count = 0;
   };

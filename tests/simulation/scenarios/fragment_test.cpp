@@ -42,6 +42,18 @@ class FragmentScenarioTest : public Scenario {
         [this, index](Verdict verdict) { verdicts_.at(index) = verdict; });
   }
 
+  void save_connection() {
+    Ipv4Descriptor packet = descriptor_;
+    for (const Verdict expected_verdict : {kAcceptNew, kAcceptEstablished, kAcceptEstablished}) {
+      simulation_.clients.submit_unrecorded_packet(
+          Ipv4PacketSteps(packet), kFirstIngress,
+          [=](Verdict verdict) { EXPECT_EQ(verdict, expected_verdict); });
+      simulation_.wait_for_results();
+      std::swap(packet.source_address, packet.destination_address);
+      std::swap(packet.source_port, packet.destination_port);
+    }
+  }
+
   /// Returns once the owner holds the last fragment.
   void share_last_fragment() {
     submit_fragment(1, kSecondIngress);
@@ -117,12 +129,22 @@ TEST_F(FragmentScenarioTest, closing_interface_card_does_not_wait_for_an_incompl
   EXPECT_FALSE(card.has_busy_session());
 }
 
-TEST_F(FragmentScenarioTest, last_card_reassembles_a_datagram) {
-  descriptor_.kind = PacketKind::kInvalid;
+TEST_F(FragmentScenarioTest, datagram_of_a_saved_connection_survives_a_failover) {
+  save_connection();
+  share_last_fragment();
+  cut_data(interface_, a_);
+  submit_first_fragment();
+  crash_and_repair(a_, c_);
+  simulation_.wait_for_results();
+  EXPECT_THAT(verdicts_, Each(Optional(kAcceptEstablished)));
+}
+
+TEST_F(FragmentScenarioTest, last_card_reassembles_a_datagram_of_a_saved_connection) {
+  save_connection();
   commit_repair(b_, nullptr);
   share_last_fragment();
   submit_first_fragment();
-  EXPECT_THAT(verdicts_, Each(Optional(kDropInvalid)));
+  EXPECT_THAT(verdicts_, Each(Optional(kAcceptEstablished)));
 }
 
 }  // namespace

@@ -166,6 +166,16 @@ TYPED_TEST(FragmentTrackerTest, reordered_fragment_joins_an_incomplete_older_dat
   }
 }
 
+TYPED_TEST(FragmentTrackerTest, late_duplicate_joins_the_next_datagram_as_in_linux) {
+  for (const FragmentExtent& extent : {kFirst, kRemainder, kRemainder}) {
+    this->submit_fragment(extent, kAccepted);
+  }
+  this->advance_time(10ms);
+  this->submit_fragment(kFirst, kDenied);
+  this->submit_fragment(kRemainder, kDenied);
+  EXPECT_THAT(this->take_verdicts(), ElementsAre(kAccepted, kAccepted, kDenied, kDenied, kOrphan));
+}
+
 TYPED_TEST(FragmentTrackerTest, request_that_may_have_timed_out_joins_no_later_datagram) {
   this->cluster_.is_stalled = true;
   this->submit_fragment(kFirst, make_verdict(Action::kTimeout, Reason::kUnavailable));
