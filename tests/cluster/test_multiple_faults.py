@@ -72,11 +72,11 @@ def is_past_handshake(audit, violation):
 
 def needs_no_write(audit, violation, start_ns):
     """Returns whether the packet is data of an open connection, which another data packet had found
-    established before `start_ns`."""
+    established before `start_ns`. A refused FIN or RST has no effect."""
     packets = audit.history[violation.key]
     return violation.packet.kind == "data" and all(
         packet.kind not in ("fin", "rst") or packet.send_ns > violation.packet.receive_ns
-        for packet in packets) and any(
+        or packet.verdict == "refused" for packet in packets) and any(
         packet.receive_ns < start_ns and is_past_handshake(audit, replace(violation, packet=packet))
         for packet in packets)
 
@@ -111,11 +111,25 @@ def check_no_loss(audit, start_ns, end_ns, must_be_decided=is_past_handshake,
         merges_old_owner and is_unverifiable_reset(audit, violation, start_ns, end_ns))) == []
 
 
+def check_most_resets_close(audit, start_ns):
+    """Only a partition with both copies on the two failed cards is merged. In the others, an RST
+    closes a connection from before `start_ns`."""
+    reset_keys = {
+        key for key, packets in audit.history.items()
+        if any(packet.kind == "data" and packet.receive_ns < start_ns for packet in packets)
+        and any((packet.kind, packet.verdict) == ("rst", "accept") and packet.send_ns > start_ns
+                for packet in packets)}
+    open_keys = reset_keys & {violation.key for violation in audit.violations
+                              if violation.anomaly == Anomaly.LOST_CLOSE}
+    assert len(open_keys) < len(reset_keys) / 2
+
+
 @pytest.mark.parametrize("transport", TRANSPORTS)
 @pytest.mark.parametrize("fail_second_card", [pause_processes, crash_processes])
 def test_paused_copy_is_awaited_and_merged(tmp_path, fail_second_card, transport):
     def check_audit(audit):
         check_no_loss(audit, start_ns, end_ns)
+        check_most_resets_close(audit, start_ns)
 
     with run_scenario(tmp_path, check_audit, transport=transport) as deployment:
         first, second = deployment.list_processes("service-card")[:2]
