@@ -1,5 +1,7 @@
 // Idle timers, the last reachable card, interface card failure and link resets.
 
+#include <gmock/gmock.h>
+
 #include "simulation/scenarios/scenario.h"
 
 namespace flowring::simulation {
@@ -151,8 +153,9 @@ TEST_F(EdgeCaseTest, retired_copy_survives_the_death_of_the_last_card_during_its
   a_.crash_process(false);
   cluster_.start_member(a_.get_config().card_id);
   resume_controller();
-  simulation_
-      .wait_until_recovered();  // Rule 18: a SYN-ACK that is re-sent across a merge times out.
+  // Rule 18: a SYN-ACK that is re-sent across a merge may time out.
+  EXPECT_THAT(decide_packet(kSynAck), testing::AnyOf(kAcceptEstablished, kTimeout));
+  simulation_.wait_until_recovered();
   EXPECT_EQ(decide_packet(kSynAck), kAcceptEstablished);
   EXPECT_EQ(cluster_.get_state().get_lost_partition_count(), 1);
 }
