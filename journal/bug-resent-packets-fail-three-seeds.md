@@ -24,7 +24,7 @@ writes that changed nothing, and the hold of re-sent control packets at an incom
 **Cost.** A control packet that is re-sent across a merge gets `timeout`. A merge takes a second failure, so no promise changes. Four scenarios that
 expected a verdict there now expect `timeout`, or send their packet after the recovery.
 
-**Tests.** `seeds_that_once_failed_pass`, whose schedules can change with the code, and `packet_that_is_resent_after_a_merge_times_out_without_an_effect`.
+**Tests.** `packet_that_is_resent_after_a_merge_times_out_without_an_effect`.
 The mutation `merge_gap` removes the rule.
 
 ## Seed 52053979

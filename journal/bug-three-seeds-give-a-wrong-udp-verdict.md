@@ -41,4 +41,4 @@ dropped as unknown if its record had been deleted since.
 
 **Cost.** 4 bytes for each result.
 
-**Test.** `datagram_is_not_denied_by_a_newer_policy_than_its_successor`. `seeds_that_once_failed_pass` runs the three seeds, whose schedules can change with the code.
+**Test.** `datagram_is_not_denied_by_a_newer_policy_than_its_successor`. The three seeds are in no test, because their schedules have changed with the code and no longer reach these cases.

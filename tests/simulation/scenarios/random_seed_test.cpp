@@ -62,12 +62,9 @@ TEST(RandomSeedTest, fixed_seeds_pass_with_failure_domains) {
   EXPECT_GT(results.probe_counts["domain_isolation"], 0);
 }
 
-// See journal/bug-three-seeds-give-a-wrong-udp-verdict.md.
-TEST(RandomSeedTest, seeds_that_once_failed_pass) {
-  for (const std::uint64_t seed :
-       {9004298, 31006397, 31008992, 31010957, 41010108, 52043808, 52049986, 52053979, 86000906}) {
-    EXPECT_THAT(run_seeds({.first_seed = seed}).failures, testing::IsEmpty());
-  }
+// This case has no directed scenario. See journal/resent-packets.md.
+TEST(RandomSeedTest, refusal_does_not_wait_for_a_dead_replica) {
+  EXPECT_THAT(run_seeds({.first_seed = 86000906}).failures, testing::IsEmpty());
 }
 
 TEST(RandomSeedTest, seed_determines_the_run) {
