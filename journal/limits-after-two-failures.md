@@ -41,4 +41,4 @@ It is acceptable only if nothing but an operation without a verdict can act late
 So the verdict still changes only through a close. No loss is declared, since no confirmed change is lost.
 
 **Bound.** The change can act only until the repair ends, and only while the record's state is the one that it found. It therefore never hits a later connection on the
-same tuple. `UnrecordedChangeTest` has the three cases.
+same tuple. `UnrecordedChangeTest` has the four cases, each for a deletion and an RST.

@@ -176,6 +176,20 @@ TYPED_TEST(FragmentTrackerTest, late_duplicate_joins_the_next_datagram_as_in_lin
   EXPECT_THAT(this->take_verdicts(), ElementsAre(kAccepted, kAccepted, kDenied, kDenied, kOrphan));
 }
 
+TYPED_TEST(FragmentTrackerTest, duplicate_joins_no_datagram_after_the_fragment_timeout) {
+  for (const std::size_t client_index : {0, 1}) {
+    this->submit_fragment(kFirst, kAccepted);
+    this->submit_fragment(kRemainder, kAccepted);
+    this->expect_datagram_verdicts();
+    this->submit_fragment(kFirst, kAccepted);
+    this->advance_time(this->cluster_.settings.fragment_timeout + 10ms);
+    this->submit_fragment(kRemainder, kDenied, client_index);
+    this->advance_time(10ms);
+    this->submit_fragment(kFirst, kDenied);
+    EXPECT_THAT(this->take_verdicts(), ElementsAre(kOrphan, kDenied, kDenied));
+  }
+}
+
 TYPED_TEST(FragmentTrackerTest, request_that_may_have_timed_out_joins_no_later_datagram) {
   this->cluster_.is_stalled = true;
   this->submit_fragment(kFirst, make_verdict(Action::kTimeout, Reason::kUnavailable));
