@@ -38,7 +38,9 @@ def cut_all_power(deployment):
 
 
 @pytest.mark.parametrize("hook, first_index, protocols, resets_tcp", [
+    ("input", 1, "tcp, udp", False),
     ("output", 0, "udp", False),
+    ("input", 1, "udp", False),
     ("input", 1, "tcp, udp", True),
 ])
 def test_firewall_rejection_is_no_exit(deployment, hook, first_index, protocols, resets_tcp):
@@ -57,6 +59,8 @@ def test_firewall_rejection_is_no_exit(deployment, hook, first_index, protocols,
         command = first_host.start_unit()
         finish_commands([command])
         wait_for_background_reason(first_host, "host2, host3 may still hold connections")
+        time.sleep(8)  # Several rounds of probes meet the firewall.
+        assert "may still hold connections" in first_host.run_failing("status")
     wait_until_rejoined(deployment)
     assert count_connections(first_host) == 5
 
