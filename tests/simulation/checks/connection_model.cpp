@@ -9,7 +9,7 @@ std::uint64_t ConnectionModel::encode_state() const {
   std::uint64_t state = 0;
   for (const unsigned byte :
        {static_cast<unsigned>(phase_), static_cast<unsigned>(reset_certainty_),
-        unsigned{server_ack_index_} << 4U | client_ack_index_}) {
+        unsigned{server_ack_index_} << 4U | client_ack_index_, unsigned{saved_ack_index_}}) {
     state = state << 8U | byte;
   }
   for (const bool flag :
@@ -27,7 +27,7 @@ std::vector<ConnectionModel> ConnectionModel::list_failover_states(bool is_rollb
     return {*this};
   }
   // The last reachable card also keeps the advances between pairs to itself.
-  const std::uint8_t min_ack_index = is_rollback ? 0 : server_ack_index_ - server_ack_index_ % 2;
+  const std::uint8_t min_ack_index = is_rollback ? saved_ack_index_ : get_ack_pair_index();
   std::vector<ConnectionModel> states;
   for (std::uint8_t ack_index = min_ack_index; ack_index <= server_ack_index_; ++ack_index) {
     ConnectionModel& state = states.emplace_back(*this);
@@ -145,7 +145,7 @@ void ConnectionModel::apply_syn_ack(const Packet& packet) {
   phase_ = is_restarted_ ? Phase::kEstablished : Phase::kSynReceived;
   has_client_fin_ = has_server_fin_ = has_fin_before_reset_ = has_lost_acks_ = false;
   reset_certainty_ = Certainty::kCertain;
-  server_ack_index_ = client_ack_index_ = 0;
+  server_ack_index_ = client_ack_index_ = saved_ack_index_ = 0;
   apply_acknowledgement(packet);
 }
 

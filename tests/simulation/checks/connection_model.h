@@ -16,6 +16,12 @@ class ConnectionModel {
 
   /// Decides `packet` under a policy that permits the flow.
   Outcome apply_packet(FlowType type, const Packet& packet);
+  /// Records that every copy has the server's number, if it has left the pair of `previous`.
+  void save_ack_advance(const ConnectionModel& previous) {
+    if (get_ack_pair_index() != previous.get_ack_pair_index()) {
+      saved_ack_index_ = get_ack_pair_index();
+    }
+  }
   /// Returns the states that a failover can leave.
   std::vector<ConnectionModel> list_failover_states(bool is_rollback, bool is_merge) const;
   /// Returns the state once every segment from before the last failover has left the network.
@@ -54,6 +60,8 @@ class ConnectionModel {
            (has_client_fin_ && has_server_fin_);
   }
   bool is_open() const { return is_past_handshake() && !is_closed(); }
+  /// Returns the index of the first number in the pair of `server_ack_index_`.
+  std::uint8_t get_ack_pair_index() const { return server_ack_index_ - server_ack_index_ % 2; }
   bool is_invalid(const Packet& packet) const;
   Certainty get_reset_certainty(const Packet& packet) const;
   void apply_reset(const Packet& packet);
@@ -87,6 +95,8 @@ class ConnectionModel {
   /// Indexes into kAckNumbers.
   std::uint8_t server_ack_index_ = 0;
   std::uint8_t client_ack_index_ = 0;
+  /// A lower bound on `server_ack_index_` after a rollback.
+  std::uint8_t saved_ack_index_ = 0;
 };
 
 }  // namespace flowring::simulation

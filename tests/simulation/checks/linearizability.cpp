@@ -317,6 +317,10 @@ class Checker {
     if (is_timely_miss(previous, step, outcome.verdict)) {
       return;
     }
+    if (is_final && !context_.partition.single_copy.has_overlap(step.start_time, end_time) &&
+        !context_.partition.old_copies.has_overlap(step.start_time, end_time)) {
+      candidate.model.save_ack_advance(previous.model);
+    }
     if (previous.model.has_record() && !candidate.model.has_record()) {
       candidate.activity_time = {};
     } else if (outcome.restarts_idle_timer) {

@@ -71,6 +71,21 @@ TEST_F(LinearizabilityTest, rollback_restores_no_state_from_before_the_last_comp
   EXPECT_FALSE(is_accepted());
 }
 
+TEST_F(LinearizabilityTest, rollback_loses_no_acknowledgement_that_both_copies_had) {
+  add_operation(kSyn, kAcceptNew, 10ms);
+  add_operation(kSynAck, kAcceptEstablished, 20ms);
+  add_operation(kData, kAcceptEstablished, 30ms);
+  add_operation({PacketKind::kData, true, kAckNumbers[2]}, kAcceptEstablished, 40ms);
+  add_operation(kReset, kAcceptEstablished, 200ms);
+  partition_.repairs.set_condition(true, TimePoint(50ms));
+  partition_.single_copy.set_condition(true, TimePoint(50ms));
+  partition_.rollbacks.set_condition(true, TimePoint(100ms));
+  EXPECT_FALSE(is_accepted());
+  flow_.operations[3].start_time += 20ms;
+  flow_.operations[3].end_time += 20ms;
+  EXPECT_TRUE(is_accepted());
+}
+
 TEST_F(LinearizabilityTest, record_outlives_its_timeout_only_after_a_repair) {
   add_operation(kSyn, kAcceptNew, 10ms);
   add_operation(kLookup, kAcceptEstablished, 770ms);
