@@ -17,6 +17,9 @@ fails the worst card, a random card and a random host. A long run checked 20,672
 **That found a bug, but not the audit's**, which had one host. With hosts of 1, 3 and 2 cards and one of them down, the last vacant replicas belonged to the only card with spare capacity. It cannot be its own replica, so full cards took
 them. Three rings exceeded the 13% limit in that way, and one the promise. `compute_placement` now applies the limit again after the substitutions.
 
+**That fix had a bug.** It could move a replica that had survived the failure to its owner's host, and the placement test had been loosened to allow that. With the assertion restored, seed 45 of
+`TinyRingsAreValidAfterAnyChange` failed. Forbidding every move to the owner's host brought the 15.4% back. So only a partition that kept both of its copies is protected, and the new replicas move instead.
+
 Owned load while a host is down stays unbounded. The surviving copy must become the owner, and it is where host separation put it.
 
 ## Records

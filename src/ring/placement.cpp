@@ -243,10 +243,11 @@ std::vector<PlacementRun> compute_placement_runs(std::span<const RingCard> cards
     separate_copies(ring_cards, runs);
   }
   if (up_cards.size() < all_card_list.size() || !has_replicas) {
+    const std::vector<PlacementRun> runs_before_failure = runs;
     SubstituteSelector(up_cards, tokens, runs).replace_down_cards();
     separate_copies(up_cards, runs);
     // The last vacancies can belong to the only card with capacity, so full cards took them.
-    limit_held_load(up_cards, runs);
+    limit_held_load(up_cards, runs, runs_before_failure);
   }
   return runs;
 }

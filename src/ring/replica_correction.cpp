@@ -34,7 +34,8 @@ class ReplicaMover {
     }
   }
 
-  void limit_held_load() {
+  void limit_held_load(std::span<const PlacementRun> runs_before_failure) {
+    runs_before_failure_ = runs_before_failure;
     move_replicas([](CardIndex) { return true; },
                   [&](CardIndex, CardIndex replica) { return -spare_counts_[replica]; });
   }
@@ -93,8 +94,19 @@ class ReplicaMover {
         if (recipient == kNoCardIndex) {
           break;
         }
+        PartitionId span_end = end;
+        if (const auto old_run =
+                std::ranges::upper_bound(runs_before_failure_, begin, {}, &PlacementRun::end);
+            old_run != runs_before_failure_.end()) {
+          span_end = std::min(end, old_run->end);
+          if (old_run->cards == holders && !keeps_separation(owner, replica, recipient)) {
+            begin = span_end;
+            append_run(begin, holders, runs_);
+            continue;
+          }
+        }
         const auto count = std::min<std::int64_t>(
-            {end - begin, get_demand(owner, replica), get_capacity(owner, recipient)});
+            {span_end - begin, get_demand(owner, replica), get_capacity(owner, recipient)});
         add_replicas(owner, replica, -count);
         add_replicas(owner, recipient, count);
         moved_count_ += count;
@@ -106,6 +118,11 @@ class ReplicaMover {
       }
       append_run(end, holders, runs_);
     }
+  }
+
+  bool keeps_separation(CardIndex owner, CardIndex replica, CardIndex recipient) const {
+    return cards_.get_separation(recipient, owner) >=
+           std::max(cards_.get_separation(replica, owner), Separation::kOtherHost);
   }
 
   /// Prefers the farthest card, and then the one that would own the least if `owner` failed.
@@ -145,6 +162,7 @@ class ReplicaMover {
 
   const CardSet& cards_;
   std::vector<PlacementRun>& runs_;
+  std::span<const PlacementRun> runs_before_failure_;
   std::uint32_t CardShare::*group_index_;
   std::uint32_t partition_count_ = runs_.back().end;
   /// By card: the copies that it may still gain. Negative above its limit.
@@ -173,9 +191,10 @@ void append_run(PartitionId end, PartitionPlacement cards, std::vector<Placement
   }
 }
 
-void limit_held_load(const CardSet& cards, std::vector<PlacementRun>& runs) {
+void limit_held_load(const CardSet& cards, std::vector<PlacementRun>& runs,
+                     std::span<const PlacementRun> runs_before_failure) {
   if (cards.size() > 1 && has_enough_partitions(cards, runs)) {
-    ReplicaMover(cards, runs).limit_held_load();
+    ReplicaMover(cards, runs).limit_held_load(runs_before_failure);
   }
 }
 

@@ -52,7 +52,7 @@ TEST_F(ExampleRingTest, AbsentCardHoldsNothing) {
 
 /// Checks that `down_ids` leaves distinct holders that are up, and keeps every surviving copy,
 /// except a replica that moves to a host without a copy of its partition, or off a card that
-/// stays at its limit on held partitions.
+/// stays at its limit on held partitions. No such replica moves to its owner's host.
 void check_placement(const RingScenario& scenario, const std::vector<CardId>& down_ids) {
   std::set<CardId> up_ids;
   std::map<CardId, std::string> hosts;
@@ -88,8 +88,8 @@ void check_placement(const RingScenario& scenario, const std::vector<CardId>& do
     if (up_ids.contains(normal.replica) &&
         normal.replica != (owner == normal.owner ? replica : owner)) {
       ASSERT_EQ(owner, normal.owner);
-      ASSERT_TRUE((hosts[replica] != hosts[owner] && hosts[replica] != hosts[normal.replica]) ||
-                  is_at_limit(normal.replica));
+      ASSERT_NE(hosts[replica], hosts[owner]);
+      ASSERT_TRUE(hosts[replica] != hosts[normal.replica] || is_at_limit(normal.replica));
     }
   }
 }
