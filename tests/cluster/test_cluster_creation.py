@@ -9,7 +9,8 @@ import time
 
 import pytest
 
-from cluster import REPOSITORY_DIRECTORY, is_process_running, wait_until
+from cluster import REPOSITORY_DIRECTORY, is_process_running, wait_for_steering, wait_until
+from known_issue import check_promise, mark_known_issue
 from test_full_restarts import count_cards_by_host, cut_all_power
 from test_host_restarts import (
     count_connections, create_connections, start_without_total_card_count, wait_until_rejoined)
@@ -50,22 +51,33 @@ def back_up_single_host(host, backup_directory):
     host.start_arguments = original_arguments
 
 
-def lose_first_host_disk(deployment, backup_directory):
-    """Leaves the other hosts running with 20 connections. `backup_directory` may be None."""
+def start_first_cluster(deployment, backup_directory):
+    """Starts all hosts, and creates 20 connections. `backup_directory` may be None."""
     host = deployment.hosts[0]
     if backup_directory:
         back_up_single_host(host, backup_directory)
     start_without_total_card_count(deployment)
     host.run("settings", "set", "unconfirmed_quota_percent=21")
     create_connections(host, range(1000, 1020))
+
+
+def lose_first_host_disk(deployment, backup_directory):
+    start_first_cluster(deployment, backup_directory)
+    host = deployment.hosts[0]
     host.cut_power()
     host.replace_disk(backup_directory)
     return host
 
 
-def check_first_cluster_has_survived(deployment):
+def list_created_connections(host):
+    """Lists the connections of create_connections(), without those of the generator."""
+    return host.run("conntrack", "-L", "-s", "100.64.0.1", "-d", "198.51.100.1").stdout
+
+
+def check_first_cluster_has_survived(deployment, has_traffic=False):
     wait_until_rejoined(deployment)
-    assert count_connections(deployment.hosts[0]) == 20
+    assert len(list_created_connections(deployment.hosts[0]).splitlines()) == 20
+    assert has_traffic or count_connections(deployment.hosts[0]) == 20
     assert deployment.hosts[0].run_json("settings", "show")["unconfirmed_quota_percent"] == 21
 
 
@@ -142,25 +154,61 @@ def test_restart_of_crashed_processes_refuses_a_restored_directory(single_host, 
     assert not any(map(is_process_running, single_host.get_pids().values()))
 
 
-@pytest.mark.parametrize("has_old_disk", [False, True])
+def split_network(deployment, hosts, other_hosts):
+    sides = ["{ %s }" % ", ".join(host.ip_address for host in side)
+             for side in (hosts, other_hosts)]
+    return deployment.network.drop_packets([
+        f"iifname eth0 ip saddr {source} ip daddr {destination}"
+        for source, destination in (sides, reversed(sides))])
+
+
+@pytest.mark.parametrize("has_old_disk, extra_member", [
+    (False, None), (True, None), (False, "embedded_client"), (True, "embedded_client"),
+    (False, "host"),
+    pytest.param(False, "running_embedded_client", marks=mark_known_issue(
+        "the controller waits for the client's longer log", is_deterministic=False)),
+])
 def test_second_cluster_of_a_wrong_init_is_reported_and_ends_no_card(
-        deployment, tmp_path, has_old_disk):
-    host = lose_first_host_disk(deployment, tmp_path / "backup" if has_old_disk else None)
-    with deployment.isolate_host(host):
+        deployment, tmp_path, has_old_disk, extra_member):
+    host, *old_hosts = deployment.hosts
+    backup_directory = tmp_path / "backup" if has_old_disk else None
+    start_first_cluster(deployment, backup_directory)
+    ring_version = host.get_status()["ring_version"]
+    host.cut_power()
+    host.replace_disk(backup_directory)
+    has_client = extra_member in ("embedded_client", "running_embedded_client")
+    new_hosts = [host, *([deployment.create_host("host4")] if extra_member == "host" else [])]
+    with split_network(deployment, new_hosts, old_hosts):
         host.run_init("--force")
-        start_units([host])
+        for new_host in new_hosts:
+            start_units([new_host])
         create_connections(host, [2000])
         host.run("card", "restart", host.get_leader()["id"])
+        if has_client:
+            generator = host.start_traffic(1000, "1k", "1k", ["--embedded", "--workers=1"])
+            wait_for_steering(host)
+            # The client gets the longer log, which would win within one cluster.
+            for index in range(ring_version):
+                host.run("settings", "set", f"unconfirmed_quota_percent={22 + index % 2}")
     wait_until(lambda: {"host2", "host3"} == {
         problem["labels"]["host"] for problem in host.get_status()["health"]["problems"]
         if problem["kind"] == "second_cluster"})
-    (tmp_path / "listing").write_text(host.run("conntrack", "-L").stdout)
-    host.run("down")
+    (tmp_path / "listing").write_text(list_created_connections(host))
+    for new_host in reversed(new_hosts):
+        new_host.run("down")
+    if extra_member == "embedded_client":
+        generator.kill()
+        generator.wait()
     host.replace_disk()
-    start_units([host])
-    check_first_cluster_has_survived(deployment)
+    if extra_member == "running_embedded_client":
+        command = host.start_unit(timeout_s=20)
+        errors = command.communicate()[1]
+        check_promise(command.returncode == 0, errors)
+    else:
+        start_units([host])
+    check_first_cluster_has_survived(deployment, has_traffic=has_client)
     host.run("conntrack", "--load-file", tmp_path / "listing")
-    assert count_connections(host) == 21
+    assert len(list_created_connections(host).splitlines()) == 21
 
 
 def lose_first_host_and_its_peer_option(deployment):
