@@ -69,6 +69,16 @@ In simulated time, with a round trip of 2 ms and a suspicion timeout of 150 ms, 
 
 The simulator's store is always reachable. That is the harder case for the guards, but it leaves out an election of etcd.
 
+With the whole domain in one entry, 3,000 further seeds had no such timeout. That is too few to show that it is gone.
+
+## Real processes
+
+Three racks of two hosts, and two sites 2 ms apart with a third controller, each lose power, are cut off and return under recorded load.
+On a machine with three runnable threads per core, one of eight power losses of two sites failed. The entry for the lost site was correct, but 525 ms later
+one of the two surviving cards had not answered for the suspicion timeout of 400 ms and a probe. It was suspected for a second, and the last card refused or timed
+out packets meanwhile. Its silence began with that entry, which changes every partition that it holds. A long duty cycle without enough CPU time is the
+likely cause, but no trace confirms it.
+
 ## Warnings
 
 `domain_too_large` also applies to unnamed hosts, because their copies are as exposed. The warnings about the controllers and the store apply only once a
