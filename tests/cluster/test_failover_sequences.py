@@ -56,11 +56,11 @@ def test_promoted_replica_accepts_sequence_numbers_that_it_never_saw(deployment)
             packets = [client.build_tcp(flags, 10**8 + 1, 1) for flags in (ACK, closing_flags)]
             assert send_packets(deployment, packets) == [ESTABLISHED] * 2
             if closing_flags == RST:
-                # The new owner can verify the RST only after an acknowledgement of its receiver.
+                # For 120 s, the receiver's ACK may be a late duplicate, and verifies no RST.
                 assert get_record(deployment, client)["state"] == "ESTABLISHED"
                 packets = [server.build_tcp(ACK, 1, 10**8 + 1), packets[1]]
                 assert send_packets(deployment, packets) == [ESTABLISHED] * 2
-            expected_state = "CLOSE" if closing_flags == RST else "FIN_WAIT"
+            expected_state = "ESTABLISHED" if closing_flags == RST else "FIN_WAIT"
             assert get_record(deployment, client)["state"] == expected_state
 
 
