@@ -80,7 +80,7 @@ The median request took 0.26 ms and the slowest 1% 33 ms, against 0.27 and 21 ms
 
 ## What follows
 
-- **The cards are busy, so each needs less to do.** Every card core is occupied, and only the embedded repair has a tail. Coordination and the disk cost nothing measurable.
+- **The cards are busy, so each needs less to do.** Every card core is occupied, and only the embedded repair has a tail. Links and polling take a seventh to a fifth of the service cards' CPU time, and the disk none.
 - **Removing the sequencer moved the bottleneck from the clients to the cards.** The workers computed for 90% of their time and now for half of it. The median rate is 1.5 times a8a21a4's.
 - The chassis is 5 to 7 times from the limit, and the embedded layout 4.5 to 5 times. Embedded, 09ed483 is still 1.3 to 1.4 times as fast, with saturated service cards.
 - **Opening is furthest from the limit** among the packet phases, at 5.5 to 7.7 times. All of its packets are writes.

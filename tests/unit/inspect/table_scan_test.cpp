@@ -73,7 +73,9 @@ TEST(TableScan, listed_time_excludes_the_grace_period) {
   fixture.open_flows(1);
   const auto list_remaining_s = [&] {
     const TableScan& scan = start_scan(fixture).reader;
-    return finish_scan(fixture, scan).size() == 1 ? int{scan.get_records()[0].timeout_s} : -1;
+    return finish_scan(fixture, scan).size() == 1
+               ? static_cast<int>(scan.get_records()[0].timeout_s)
+               : -1;
   };
   const Settings& settings = fixture.cluster.config.settings;
   const std::chrono::milliseconds timeout(settings.timeouts.udp_unreplied_ms);
