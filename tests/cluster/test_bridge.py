@@ -237,4 +237,6 @@ sys.stdin.read()
     wait_until(lambda: len(list_lines(cluster)) == 8)
     for options in ["", "-o extended", "-f ipv6", "-u UNREPLIED", "-p tcp --state ESTABLISHED",
                     "-s 100.64.0.0/10", "-p icmp --icmp-type 8", "-p udp --reply-port-src 9"]:
-        assert list_lines(cluster, *options.split()) == list_lines(subscriber, *options.split())
+        assert list_lines(cluster, *options.split()) == [
+            f"{line} iifname=inside iifgroup=1 oifname=outside oifgroup=2"
+            for line in list_lines(subscriber, *options.split())]
