@@ -37,6 +37,8 @@ MUTATIONS = {
         "service/replication/lease.h", "*request_time_ + duration_ / 4;", "TimePoint::max();"),
     "undone_removal": Edit(
         "controller/admin/admin_operation.cpp", "removes_members() ? !member->is_leaving :", ""),
+    "outside_holder": Edit(
+        "controller/placement/repair_steps.cpp", "outside_holder != kNoNode ?", "false ?"),
     "rule_3_wait": Edit(
         "service/replication/lease_fences.cpp", "peer->granted_lease.get_expiry() <= now",
         "now == now"),

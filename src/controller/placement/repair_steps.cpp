@@ -34,8 +34,10 @@ class RepairPlanner {
         continue;
       }
       const Copy* survivor = select_surviving_copy(assignment, node, members_);
+      const NodeId owner = survivor != nullptr ? survivor->holder : node;
+      const NodeId outside_holder = find_outside_holder(assignment, owner, node);
       const NodeId new_replica =
-          select_new_replica(survivor != nullptr ? survivor->holder : node, target);
+          outside_holder != kNoNode ? outside_holder : select_new_replica(owner, target);
       const NodeId backup_holder =
           is_replica_needed_as_backup(assignment, node, members_) ? node : kNoNode;
       for (const PartitionStep& step :
@@ -50,6 +52,24 @@ class RepairPlanner {
   }
 
  private:
+  /// An `owner` in the failure domain of `failed_node` may have failed with it. Returns the card of
+  /// a complete third copy outside that domain, or kNoNode. Only a holder can succeed `owner`.
+  NodeId find_outside_holder(const Assignment& assignment, NodeId owner, NodeId failed_node) const {
+    const Member* failed_member = members_.find_member(failed_node);
+    const auto is_outside = [&](NodeId node) {
+      return get_separation(*members_.find_member(node), *failed_member) ==
+             Separation::kOtherDomain;
+    };
+    if (failed_member == nullptr || owner == failed_node || is_outside(owner)) {
+      return kNoNode;
+    }
+    const auto copy = std::ranges::find_if(assignment.replicas, [&](const Copy& replica) {
+      return replica.is_complete && members_.is_reachable(replica.holder) &&
+             is_outside(replica.holder);
+    });
+    return copy != assignment.replicas.end() ? copy->holder : kNoNode;
+  }
+
   /// Prefers the ring's cards, so that no further copy is needed. The ring has no other card than
   /// `owner` only if the rest are draining or have no tokens yet.
   NodeId select_new_replica(NodeId owner, const TargetRun& target) const {

@@ -1,5 +1,6 @@
 // Rule 9: which verdicts wait for the new replica after a repair.
 
+#include "controller/placement/repair_steps.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace flowring::simulation {
@@ -59,6 +60,40 @@ TEST_F(RepairTest, successor_awaits_a_backfill_in_transit_if_a_replica_is_retire
   const auto first_data = submit_packet(kData);
   EXPECT_TRUE(stays_pending(submit_packet(kData, kSecondIngress)));
   EXPECT_TRUE(stays_pending(first_data));
+}
+
+// The ring prefers A for the new replica. A has crashed with the rack, but has another label.
+TEST_F(RepairTest, only_complete_copy_outside_a_failing_domain_keeps_its_card_a_holder) {
+  const auto transfer_to = [&](const ServiceProcess& card, const Process& removed_card) {
+    commit_step(StepKind::kRemoveReplica, removed_card);
+    add_complete_replica(card);
+    commit_step(StepKind::kTransfer, card);
+  };
+  open_clean_connection();
+  add_complete_replica(c_);
+  transfer_to(d_, b_);
+  commit_step(StepKind::kFinishTransfer, d_);
+  transfer_to(e_, a_);
+  commit_entry([&](EntryBuilder& builder) {
+    for (const ServiceProcess* card : {&d_, &e_}) {
+      Member member = *builder.get_members().find_member(card->node_id);
+      member.failure_domain = "rack";
+      builder.update_member(member);
+    }
+  });
+  for (ServiceProcess* card : {&a_, &d_, &e_}) {
+    card->crash_process(false);
+  }
+  commit_entry([&](EntryBuilder& builder) {
+    const ClusterState& state = cluster_.get_state();
+    set_suspected(builder, d_.node_id, true);
+    TargetMap targets;
+    targets.update_targets(builder.get_members(), state.get_tokens(), state.get_partition_count());
+    add_repair_steps(state, targets, builder);
+  });
+  EXPECT_NE(find_replica(get_assignment(), c_.node_id), nullptr);
+  resume_controller();
+  EXPECT_EQ(decide_packet(kData), kAcceptEstablished);
 }
 
 TEST_F(RepairTest, record_that_the_last_card_answered_awaits_its_next_replica) {
