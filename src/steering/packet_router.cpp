@@ -277,7 +277,7 @@ void PacketRouter::prefetch_reply_state(std::span<const InboundMessage> messages
     if (verdict < first_exceptional_reply) [[likely]] {
       context_.pool.finish_packet(packet, verdict);
     } else {
-      handle_exceptional_reply(link, packet, verdict);
+      handle_exceptional_reply(link, packet, verdict, now);
     }
   };
   // In each part of the message, one packet's latency represents all that it answers.
@@ -319,14 +319,22 @@ void PacketRouter::prefetch_reply_state(std::span<const InboundMessage> messages
 }
 
 [[gnu::noinline]] void PacketRouter::handle_exceptional_reply(ServiceLink& link,
-                                                              PendingPacket packet,
-                                                              Verdict verdict) {
+                                                              PendingPacket packet, Verdict verdict,
+                                                              TimePoint now) {
   if (verdict < kDeferredReply) {
     end_outstanding_attempt(packet);
     context_.pool.finish_packet(packet, verdict);
     return;
   }
   ++redirected_count_;
+  // No fragment joins so old a request, so its owner would redirect each further attempt too.
+  if (verdict == kRedirectReply &&
+      context_.pool.get_request(packet).get_kind() == PacketKind::kFragmentRequest &&
+      now + context_.omitted_time - context_.origins.get_submission_time(packet) >=
+          context_.max_hold) {
+    fail_packet(packet, true);
+    return;
+  }
   if (verdict == kLateReply) {
     link.record_late_packet(context_.pool.get_arrival_time(packet));
   }

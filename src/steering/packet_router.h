@@ -145,7 +145,8 @@ class PacketRouter {
   bool has_room_for_batch() const;
   std::size_t send_link_group(std::span<const LinkIndex> link_indexes, TimePoint now);
   void prefetch_request_state(std::span<const LinkIndex> link_indexes, TimePoint now) const;
-  void handle_exceptional_reply(ServiceLink& link, PendingPacket packet, Verdict verdict);
+  void handle_exceptional_reply(ServiceLink& link, PendingPacket packet, Verdict verdict,
+                                TimePoint now);
   void refuse_unsent_packets(ServiceLink& link, TimePoint max_arrival_time);
   void mark_if_overtakable(const ServiceLink& link, PendingPacket packet);
   void steer_packet(PendingPacket packet);

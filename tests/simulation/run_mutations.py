@@ -39,6 +39,8 @@ MUTATIONS = {
         "controller/admin/admin_operation.cpp", "removes_members() ? !member->is_leaving :", ""),
     "outside_holder": Edit(
         "controller/placement/repair_steps.cpp", "outside_holder != kNoNode ?", "false ?"),
+    "expired_fragment_request": Edit(
+        "steering/packet_router.cpp", "if (verdict == kRedirectReply &&", "if (false &&"),
     "rule_3_wait": Edit(
         "service/replication/lease_fences.cpp", "peer->granted_lease.get_expiry() <= now",
         "now == now"),

@@ -122,6 +122,23 @@ TEST_F(FragmentScenarioTest, withdrawal_of_a_resent_request_waits_until_the_repl
   EXPECT_THAT(verdicts_, Each(Optional(kDropInvalid)));
 }
 
+// Each request makes the owner redirect the other. The second interface card holds them for longer.
+TEST_F(FragmentScenarioTest, redirected_request_that_is_older_than_max_hold_is_not_sent_again) {
+  const Duration max_hold = cluster_.config.settings.max_hold;
+  cut_data(interface_, a_);
+  const auto request_cut = cut_data(second_interface_, a_);
+  submit_fragment(0, kFirstIngress);
+  submit_fragment(1, Clients::kIngressesPerClient);
+  environment_.run_for(max_hold * 2 / 3);
+  interface_.crash_process(true);
+  environment_.run_for(max_hold / 3 + 10ms);
+  ASSERT_THAT(verdicts_, Each(Eq(std::nullopt)));
+  network_.remove_cut(request_cut);
+  environment_.run_for(20ms);
+  EXPECT_THAT(verdicts_, testing::Contains(Optional(kTimeout)));
+  cluster_.start_member(kFirstInterfaceCardId);
+}
+
 TEST_F(FragmentScenarioTest, closing_interface_card_does_not_wait_for_an_incomplete_datagram) {
   share_last_fragment();
   InterfaceCard& card = dynamic_cast<InterfaceProcess&>(second_interface_).get_card();
