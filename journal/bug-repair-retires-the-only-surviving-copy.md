@@ -15,3 +15,10 @@ repair applied. The directed scenario shows that the partition also counts as lo
 
 `only_complete_copy_outside_a_failing_domain_keeps_its_card_a_holder` failed before the change with a timeout and a loss. Seed 28 has had
 another schedule since before the change, so it is no evidence for it. The packet and write paths are unchanged.
+
+## Not fixed: the promoted card merges its own copy
+
+`--domains --seed 103001802` fails on 1c1bd114, and with this change. Partition 14 is (1; 4, 2) with an open transfer when the domain of cards 1 and 4
+crashes. Card 1 restarts first, so card 4 survives the first repair, and card 2's complete copy is retired. The second repair makes card 2 an incomplete
+owner, which merges that copy. A merge brings no results (rule 18), so a re-sent RST gets `timeout` under a single fault. To avoid the merge, the first
+repair would have to keep the third copy live, which changes the preconditions of `repair`.
