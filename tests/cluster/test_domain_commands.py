@@ -4,8 +4,10 @@ import os
 import signal
 
 import pytest
+from selenium.webdriver.common.by import By
 
 from cluster import finish_traffic, wait_until
+from dashboard_page import get_texts, open_dashboard, wait_for_text
 from test_hosts import get_host_options
 
 CARD_COUNTS = ("--service-cards", 2, "--interface-cards", 1)
@@ -73,6 +75,8 @@ def test_card_commands_select_a_domain(start_hosts):
 
     assert len(first_host.run_json("card", "drain", "--failure-domain", "west")["ids"]) == 6
     assert (get_states("east"), get_states("west")) == ({"active"}, {"drained"})
+    assert [problem["labels"] for problem in first_host.get_status()["health"]["problems"]
+            if "outside it are drained" in problem["message"]] == [{"failure_domain": "east"}]
     first_host.run("card", "resume", "--failure-domain", "west")
     assert get_states("west") == {"active"}
     assert "'north' has no card" in first_host.run_failing(
@@ -81,6 +85,20 @@ def test_card_commands_select_a_domain(start_hosts):
         "card", "remove", "--force", "--failure-domain", "west")
     first_host.run("card", "remove", "--failure-domain", "west")
     assert get_states("west") == set()
+
+
+def test_dashboard_shows_and_filters_the_domain_column(start_hosts, browser):
+    first_host, _ = start_hosts("east", "")
+    open_dashboard(browser, first_host)
+    wait_for_text(browser, "#summary", "in 2 failure domains")
+    assert get_texts(browser, "#card-columns th")[2:4] == ["Host", "Domain"]
+
+    def get_cells():
+        return set(zip(*(get_texts(browser, f"#cards td:nth-child({index})") for index in (3, 4))))
+
+    wait_until(lambda: get_cells() == {("host1", "east"), ("host2", "host2")})
+    browser.find_element(By.ID, "filter").send_keys("east")
+    wait_until(lambda: get_cells() == {("host1", "east")})
 
 
 def test_forced_removal_of_a_domain_loses_no_partition(start_hosts):

@@ -15,19 +15,24 @@ using Problems = std::vector<HealthProblem>;
 struct Domain {
   /// False if it is a host that names no failure domain.
   bool is_named = false;
+  /// Of the service cards that hold the table. A restart or a removal ends by itself, so only an
+  /// operator's drain excludes a card.
   std::size_t service_card_count = 0;
-  std::size_t controller_count = 0;
-  /// Of the service cards that are not draining.
   double weight = 0;
+  std::size_t drained_card_count = 0;
+  std::size_t controller_count = 0;
   std::set<std::string> ip_addresses;
 
   void add_member(const Member& member) {
     is_named |= !member.failure_domain.empty();
     ip_addresses.insert(member.address.ip_address);
     controller_count += member.role == MemberRole::kController ? 1 : 0;
-    if (member.role == MemberRole::kServiceCard) {
+    if (member.role != MemberRole::kServiceCard) return;
+    if (member.is_drained_by_operator) {
+      ++drained_card_count;
+    } else {
       ++service_card_count;
-      weight += member.state == MemberState::kDraining ? 0 : member.weight;
+      weight += member.weight;
     }
   }
 };
@@ -56,7 +61,15 @@ void check_cards(const std::string& name, const Domain& domain, const Domain& cl
                        "leave one service card, which can open and close no connection: add a card "
                        "in another domain",
                        problems);
-  } else if (domain.weight < cluster.weight && is_dominant_share(domain.weight / cluster.weight)) {
+  } else if (domain.service_card_count == cluster.service_card_count) {
+    if (domain.service_card_count == 0 || domain.drained_card_count == cluster.drained_card_count) {
+      return;  // No other domain has a card to resume.
+    }
+    add_domain_problem("domain_too_large", name, domain,
+                       "lose every connection: the service cards outside it are drained. Run "
+                       "`flowring card resume`",
+                       problems);
+  } else if (is_dominant_share(domain.weight / cluster.weight)) {
     add_domain_problem(
         "domain_too_large", name, domain,
         fmt::format("lose connections: it has {:.1f}% of the weight, so balance puts both copies "

@@ -3,6 +3,8 @@
 #include <fmt/core.h>
 #include <gmock/gmock.h>
 
+#include <span>
+
 #include "admin/bridge_registry.h"
 #include "admin/monitoring/wait_reason.h"
 
@@ -140,6 +142,39 @@ TEST_F(DomainHealthTest, domain_with_most_of_the_weight_is_a_warning) {
                          "west would lose connections: it has 56.0%"));
   status_.service_cards.erase(status_.service_cards.begin() + 1, status_.service_cards.begin() + 4);
   EXPECT_THAT(describe_health(), StartsWith("warning [single_card_outside_domain]"));
+}
+
+TEST_F(DomainHealthTest, drained_cards_are_no_survivors) {
+  add_spread_controllers();
+  for (MemberStatus& card : std::span(status_.service_cards).last(4)) {
+    card.member.state = MemberState::kDraining;
+    card.member.is_drained_by_operator = true;
+  }
+  EXPECT_EQ(describe_health(),
+            "warning [domain_too_large] a failure of failure domain east would lose every "
+            "connection: the service cards outside it are drained. Run `flowring card resume`");
+  status_.service_cards.back().member.state = MemberState::kActive;
+  status_.service_cards.back().member.is_drained_by_operator = false;
+  EXPECT_THAT(describe_health(), StartsWith("warning [single_card_outside_domain]"));
+}
+
+TEST_F(DomainHealthTest, planned_restart_or_removal_of_a_domain_is_no_warning) {
+  add_spread_controllers();
+  for (MemberStatus& card : std::span(status_.service_cards).last(4)) {
+    card.member.state = MemberState::kDraining;
+    EXPECT_EQ(describe_health(), "healthy");
+  }
+  for (MemberStatus& card : std::span(status_.service_cards).last(4)) {
+    card.member.is_leaving = true;
+  }
+  EXPECT_EQ(describe_health(), "healthy");
+}
+
+TEST_F(HealthTest, drained_card_of_the_only_host_is_no_warning) {
+  status_.service_cards.push_back(status_.service_cards.back());
+  status_.service_cards.back().member.state = MemberState::kDraining;
+  status_.service_cards.back().member.is_drained_by_operator = true;
+  EXPECT_EQ(describe_health(), "healthy");
 }
 
 TEST_F(DomainHealthTest, wait_names_the_hosts_that_could_end_it) {

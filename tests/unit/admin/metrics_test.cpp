@@ -39,6 +39,20 @@ TEST(Metrics, HostIsEscapedAndValidUtf8) {
               HasSubstr("host=\"a\\\"\\\\\\n\uFFFD\""));
 }
 
+TEST(Metrics, FailureDomainIsTheHostUnlessItIsNamed) {
+  ClusterSample sample = make_sample(true);
+  sample.status.same_host_partition_count = 5;
+  sample.status.same_domain_partition_count = 12;
+  const auto has_domain = [](const std::string& name) {
+    return testing::ContainsRegex("\nflowring_card_failure_domain\\{card=\"7\"[^\n]*" +
+                                  ("failure_domain=\"" + name + "\"\\} 1\n"));
+  };
+  EXPECT_THAT(format_metrics(sample), HasSubstr("\nflowring_same_domain_partitions 12\n"));
+  EXPECT_THAT(format_metrics(sample), has_domain("a"));
+  sample.status.service_cards[0].member.failure_domain = "west";
+  EXPECT_THAT(format_metrics(sample), has_domain("west"));
+}
+
 TEST(Metrics, FollowerExportsNoClusterMetrics) {
   const std::string text = format_metrics(std::nullopt);
   EXPECT_THAT(text, HasSubstr("\nflowring_controller_leader 0\n"));
