@@ -57,6 +57,17 @@ def test_errors_name_the_line_and_key(cluster):
     assert "'id' is required" in cluster.run_failing("controller", "--config", path)
 
 
+def test_fatal_error_is_the_last_line_of_the_log(cluster, tmp_path):
+    """`up` quotes that line. Each run races the error against the logging thread."""
+    cpu = min(os.sched_getaffinity(0))
+    load_path = tmp_path / "absent/loads"
+    path = write_config(
+        cluster, f'cpus = [{cpu}]\nshared_cpus = [{cpu}]\ncpu_load_file = "{load_path}"')
+    for _ in range(30):
+        lines = cluster.run_failing("interface-card", "--config", path).splitlines()
+        assert lines[-1].startswith("flowring: ") and str(load_path) in lines[-1]
+
+
 def test_deeply_dotted_keys_are_errors(cluster):
     for part_count, message in ((8_000, "unknown key"), (50_000, "more than 8192 dots")):
         key = ".".join("a" * part_count)

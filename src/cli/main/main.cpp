@@ -1,3 +1,4 @@
+#include <spdlog/spdlog.h>
 #include <sys/prctl.h>
 
 #include <cstdio>
@@ -86,6 +87,8 @@ int main(int argc, char** argv) {
   try {
     return flowring::run_command_line(flowring::serve_fork_requests(std::span(argv, argc)));
   } catch (const std::exception& error) {
+    // Writes the queued log lines first, because the launcher quotes the last line of a log.
+    spdlog::shutdown();
     std::fprintf(stderr, "flowring: %s\n", error.what());
     return EXIT_FAILURE;
   }
