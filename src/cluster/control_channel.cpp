@@ -27,6 +27,7 @@ void ControlChannel::send_message(std::span<const NodeId> peers, proto::ControlM
   message.set_cluster_id(state_.get_cluster_id());
   message.set_ring_version(state_.get_version());
   message.set_start_generation(state_.get_start_generation());
+  message.set_is_from_embedded_card(is_embedded_card_);
   const auto bytes = std::make_shared<const std::string>(message.SerializeAsString());
   for (const NodeId peer : peers) {
     if (!is_blocked(peer)) {

@@ -19,8 +19,9 @@ namespace flowring {
 /// order, but a peer that stops reading loses whole ones, so every sender must be able to repeat.
 class ControlChannel {
  public:
-  /// Both arguments must outlive the channel.
-  ControlChannel(MessageSink& sink, const ClusterState& state) : sink_(sink), state_(state) {}
+  /// `sink` and `state` must outlive the channel.
+  ControlChannel(MessageSink& sink, const ClusterState& state, bool is_embedded_card = false)
+      : sink_(sink), state_(state), is_embedded_card_(is_embedded_card) {}
 
   /// Adds the cluster id and the ring version to `message`, and sends it to each of `peers`.
   void send_message(std::span<const NodeId> peers, proto::ControlMessage& message);
@@ -64,6 +65,7 @@ class ControlChannel {
 
   MessageSink& sink_;
   const ClusterState& state_;
+  bool is_embedded_card_;
   std::map<NodeId, OutputQueue> output_queues_;
   std::map<NodeId, std::string> partial_inputs_;
   std::uint64_t malformed_count_ = 0;

@@ -18,7 +18,7 @@ class MemberAgent::Implementation {
       : agent_(agent),
         sink_(sink),
         listener_(listener),
-        channel_(sink, agent.state_),
+        channel_(sink, agent.state_, is_embedded_card(agent.config_.card_id)),
         replicator_(
             agent.config_.node_id, agent.state_, sink, channel_,
             [this](const StateChange& change, TimePoint now) { handle_state_change(change, now); }),

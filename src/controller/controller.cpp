@@ -201,10 +201,23 @@ class Controller::Implementation {
     return is_leader() ? ChunkKeeper::Role::kLeader : ChunkKeeper::Role::kCandidate;
   }
 
+  /// A client outlives `down`, so its log may be that of a cluster that the operator has given up.
+  /// It may supply later entries of this log's start, but never another start.
+  bool has_foreign_client_log(const proto::ControlMessage& message) const {
+    return message.is_from_embedded_card() && message.ring_version() > state_.get_version() &&
+           message.start_generation() != state_.get_start_generation();
+  }
+
   void handle_control_message(NodeId sender, proto::ControlMessage& message, TimePoint now) {
     if (start_guard_.is_misdirected(message.heartbeat()) ||
         (config_.rejoins_running_cluster && !start_guard_.was_removed(sender) &&
          second_cluster_detector_.intercept_earlier_start(sender, message, now))) {
+      return;
+    }
+    if (has_foreign_client_log(message)) {
+      if (message.has_heartbeat() && is_leader()) {
+        send_heartbeat_reply(sender, "this card's log is that of another start", now);
+      }
       return;
     }
     try {

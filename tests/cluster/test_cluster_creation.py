@@ -10,7 +10,6 @@ import time
 import pytest
 
 from cluster import REPOSITORY_DIRECTORY, is_process_running, wait_for_steering, wait_until
-from known_issue import check_promise, mark_known_issue
 from test_full_restarts import count_cards_by_host, cut_all_power
 from test_host_restarts import (
     count_connections, create_connections, start_without_total_card_count, wait_until_rejoined)
@@ -165,8 +164,6 @@ def split_network(deployment, hosts, other_hosts):
 @pytest.mark.parametrize("has_old_disk, extra_member", [
     (False, None), (True, None), (False, "embedded_client"), (True, "embedded_client"),
     (False, "host"),
-    pytest.param(False, "running_embedded_client", marks=mark_known_issue(
-        "the controller waits for the client's longer log", is_deterministic=False)),
 ])
 def test_second_cluster_of_a_wrong_init_is_reported_and_ends_no_card(
         deployment, tmp_path, has_old_disk, extra_member):
@@ -176,7 +173,7 @@ def test_second_cluster_of_a_wrong_init_is_reported_and_ends_no_card(
     ring_version = host.get_status()["ring_version"]
     host.cut_power()
     host.replace_disk(backup_directory)
-    has_client = extra_member in ("embedded_client", "running_embedded_client")
+    has_client = extra_member == "embedded_client"
     new_hosts = [host, *([deployment.create_host("host4")] if extra_member == "host" else [])]
     with split_network(deployment, new_hosts, old_hosts):
         host.run_init("--force")
@@ -185,7 +182,7 @@ def test_second_cluster_of_a_wrong_init_is_reported_and_ends_no_card(
         create_connections(host, [2000])
         host.run("card", "restart", host.get_leader()["id"])
         if has_client:
-            generator = host.start_traffic(1000, "1k", "1k", ["--embedded", "--workers=1"])
+            host.start_traffic(1000, "1k", "1k", ["--embedded", "--workers=1"])
             wait_for_steering(host)
             # The client gets the longer log, which would win within one cluster.
             for index in range(ring_version):
@@ -196,19 +193,13 @@ def test_second_cluster_of_a_wrong_init_is_reported_and_ends_no_card(
     (tmp_path / "listing").write_text(list_created_connections(host))
     for new_host in reversed(new_hosts):
         new_host.run("down")
-    if extra_member == "embedded_client":
-        generator.kill()
-        generator.wait()
     host.replace_disk()
-    if extra_member == "running_embedded_client":
-        command = host.start_unit(timeout_s=20)
-        errors = command.communicate()[1]
-        check_promise(command.returncode == 0, errors)
-    else:
-        start_units([host])
+    start_units([host])
     check_first_cluster_has_survived(deployment, has_traffic=has_client)
     host.run("conntrack", "--load-file", tmp_path / "listing")
     assert len(list_created_connections(host).splitlines()) == 21
+    if has_client:
+        wait_for_steering(host)
 
 
 def lose_first_host_and_its_peer_option(deployment):
