@@ -1,5 +1,7 @@
 # Fragments: reassemble the headers at one owner
 
+"A remaining limit" is corrected by [a later entry](bug-fragment-timeout-runs-during-a-failure.md).
+
 ## Problem
 
 The first fragment was decided alone, and its verdict travelled to the others through replicated [fragment records](fragments.md).

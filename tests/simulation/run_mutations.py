@@ -303,6 +303,8 @@ MUTATIONS = {
         "service/datapath/fragment_table.cpp", "may_be_known = is_resent ||", "may_be_known ="),
     "fragment_redirect": Edit(
         "service/service_card.cpp", "executor_.redirect_fragments(change.partitions);", ""),
+    "fragment_expiry_without_lease": Edit(
+        "service/datapath/fragment_table.cpp", "expiry_time = datagram.deadline;", ""),
     "fragment_withdrawal": Edit(
         "service/datapath/fragment_table.cpp", "withdraw_part(key, request.part_id, now);", ""),
     "domain_placement": Edit(

@@ -208,7 +208,12 @@ TimePoint FragmentTable::process_timeouts(TimePoint now) {
   for (const auto& [queue, timeout] : {std::pair(&incomplete_, settings_.fragment_timeout),
                                        std::pair(&complete_, settings_.max_hold)}) {
     for (int count = 0; !queue->positions.empty(); ++count) {
-      const TimePoint expiry_time = queue->positions.front()->second.start_time + timeout;
+      const auto& [key, datagram] = *queue->positions.front();
+      TimePoint expiry_time = datagram.start_time + timeout;
+      if (now >= expiry_time && listener_.is_awaiting_authority(key.partition)) {
+        // The missing fragment may be among the requests that this card holds.
+        expiry_time = datagram.deadline;
+      }
       if (now < expiry_time || count == kStepSize) {
         next_time = std::min(next_time, std::max(expiry_time, now));
         break;

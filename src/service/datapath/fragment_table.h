@@ -44,6 +44,8 @@ class FragmentTable {
     /// called only from add_request(), with that request's `key`.
     virtual void commit_fragment_results(const Key& key, std::span<const Reply> replies,
                                          TimePoint now) = 0;
+    /// Returns true if requests of `partition` wait for a lease or a handoff.
+    virtual bool is_awaiting_authority(PartitionId partition) const = 0;
     /// See Policy::distinguishes_paths().
     virtual bool distinguishes_paths(bool is_ipv6, DevicePathId left, DevicePathId right) const = 0;
 

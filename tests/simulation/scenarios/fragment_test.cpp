@@ -156,6 +156,32 @@ TEST_F(FragmentScenarioTest, datagram_of_a_saved_connection_survives_a_failover)
   EXPECT_THAT(verdicts_, Each(Optional(kAcceptEstablished)));
 }
 
+TEST_F(FragmentScenarioTest, datagram_does_not_expire_while_its_last_request_waits_for_a_lease) {
+  const Settings& settings = cluster_.config.settings;
+  share_last_fragment();
+  cut_link(b_, a_);
+  environment_.run_for(settings.lease_duration);
+  submit_first_fragment();
+  environment_.run_for(settings.fragment_timeout);
+  EXPECT_THAT(verdicts_, Each(Eq(std::nullopt)));
+  crash_and_repair(b_, c_);
+  simulation_.wait_for_results();
+  EXPECT_THAT(verdicts_, Each(Optional(kAcceptNew)));
+}
+
+TEST_F(FragmentScenarioTest, orphan_expires_as_soon_as_its_owner_has_a_lease_again) {
+  const Settings& settings = cluster_.config.settings;
+  share_last_fragment();
+  const auto lease_cut = cut_link(b_, a_);
+  environment_.run_for(settings.lease_duration);
+  submit_packet(flow_.make_lookup());
+  environment_.run_for(settings.fragment_timeout);
+  EXPECT_EQ(verdicts_[1], std::nullopt);
+  network_.remove_cut(lease_cut);
+  environment_.run_for(2 * settings.suspicion_timeout);
+  EXPECT_EQ(verdicts_[1], kDropUnknown);
+}
+
 TEST_F(FragmentScenarioTest, last_card_reassembles_a_datagram_of_a_saved_connection) {
   save_connection();
   commit_repair(b_, nullptr);
