@@ -35,3 +35,9 @@ and both are unchanged, so the three seeds still fail. The choices are:
 
 - Keep every incomplete datagram until nearly `max_hold_ms`. That doubles the default wait of orphans, and the time in which a reused identifier joins an older datagram.
 - Promise less: any cut that delays a fragment for `fragment_timeout_ms` loses its datagram, as a delay of `ipfrag_time` does in Linux. The checker would then have to measure that delay.
+
+## The checker's excuse is too wide
+
+After a seed failed, 5f7775f2 excused every lost datagram after a link's cut in the runs with a timeout of 75 ms, and weakened the promise to match. A review found no reason for
+that in the design. The promise is restored, and the README lists the case. The excuse is still in the checker, and must go with the fix. The review also found that
+`expected_verdicts` ignores a flow's history, so a saved connection's datagram may get `new`.

@@ -61,6 +61,19 @@ The addition and the crash compete with a closed loop, which their limits ignore
 
 No run had a wrong verdict, a timeout or a refusal. bae4aedc has the new rules for re-sent packets, but not yet those for fragments and expiry.
 
+### Repeated with all new rules (e52a7305, three runs)
+
+| Phase | Took | a8a21a4, alternating | 50%, 90%, last card in the second run, s | Worst delay, ms |
+|---|---|---|---|---|
+| Open | 24.5, 21.9, 21.4 s | 40.2, 25.6, 25.0 | 21.7, 21.7, 21.7 | |
+| Steady load | 82, 84, 88 M packets/s | 44, 63, 61 | All at once | 16, 27, 14 |
+| Add a card | 3.9, 3.3, 3.3 s | 6.2, 2.7, 3.2 | 2.0, 3.0, 3.4 | 14, 21, 14 |
+| Crash | 1.1, 1.1, 1.1 s | 1.5, 1.2, 1.2 | 1.1, 1.1, 1.2 | 26, 23, 16 |
+| Probe | 1.6, 1.6, 1.6 s | 3.5, 3.3, 3.2 | All at once | |
+
+The time shares are within a few points of those above. The median request took 0.8 to 0.9 ms and the slowest 1% 3.5 to 3.7 ms. No packet failed or was refused.
+The limits were not measured again on this guest.
+
 ## 16 service cards and 14 embedded workers, a core each (c3218777, two runs)
 
 `--service-cards 16 --embedded 14 --capacity 320M --warm-up 8 --duration 8`, on another guest of the same kind.
@@ -81,7 +94,7 @@ The median request took 0.26 ms and the slowest 1% 33 ms, against 0.27 and 21 ms
 ## What follows
 
 - **The cards are busy, so each needs less to do.** Every card core is occupied, and only the embedded repair has a tail. Links and polling take a seventh to a fifth of the service cards' CPU time, and the disk none.
-- **Removing the sequencer moved the bottleneck from the clients to the cards.** The workers computed for 90% of their time and now for half of it. The median rate is 1.5 times a8a21a4's.
+- **Removing the sequencer moved the bottleneck from the clients to the cards.** The workers computed for 90% of their time and now for half of it. The median rate is 1.4 to 1.5 times a8a21a4's.
 - The chassis is 5 to 7 times from the limit, and the embedded layout 4.5 to 5 times. Embedded, 09ed483 is still 1.3 to 1.4 times as fast, with saturated service cards.
 - **Opening is furthest from the limit** among the packet phases, at 5.5 to 7.7 times. All of its packets are writes.
 - On the chassis a card waits for a CPU for 60% of the time, which sets the millisecond latency. With a core per card the median falls to a quarter.
