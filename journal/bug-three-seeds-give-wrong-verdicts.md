@@ -1,0 +1,14 @@
+# Three simulator seeds give a wrong verdict
+
+Open, and not analysed. 51,000 new seeds ran on e52a7305: 30,000 plain from 111000000, 17,000 `--embedded` from 112000000, and 4,000 `--domains` from 113000000.
+Twenty failed. Each seed replays only on that commit's code, because most changes alter the schedules.
+
+| Seed | The checker's report |
+|---|---|
+| 111023299 | **Wrong verdict.** A server's datagram gets `new` just after re-sent deletions and datagrams of two ingresses. Several faults overlap |
+| `--embedded` 112001471 | **Wrong verdict.** A re-sent TCP data segment gets `drop unknown` |
+| `--embedded` 112009905 | **Wrong verdict.** A re-sent TCP data segment gets `drop invalid` |
+| 111016763 | A TCP data segment that its client re-sent times out needlessly |
+| 111004977, 111005119, 111010339, 111011330, 111017192, 111017352, 111018937, 111026912; `--embedded` 112002325, 112004042, 112005507, 112006883, 112008831, 112012143, 112015110; `--domains` 113000947 | A datagram's fragments get a needless drop, refusal or timeout. This is probably [the known case](bug-fragment-timeout-runs-during-a-failure.md), which was not confirmed |
+
+All three wrong verdicts involve re-sent packets. Whether the product or the checker is wrong is not known, so they count as the product's.
