@@ -237,6 +237,9 @@ MUTATIONS = {
         "false"),
     "unkeyed_order": Edit(
         "service/datapath/request_executor.cpp", "unkeyed_.may_have_requests(request.id)", "false"),
+    "unkeyed_release_order": Edit(
+        "service/datapath/request_executor_resend.cpp", "execute_held_requests(requests, now);",
+        "execute_partition_requests(requests, now);"),
     "unkeyed_fence": Edit(
         "service/datapath/unkeyed_requests.h", "cancel_requests(link);",
         "cancel_requests({link.index, UINT16_MAX});"),

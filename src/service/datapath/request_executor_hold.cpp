@@ -38,7 +38,7 @@ bool RequestExecutor::handle_remainders(ByteSpan message, TimePoint now) {
     std::vector<HeldRequest> older_requests;
     held_.extract_group(partition.get_id(), older_requests);
     set_hold_state(partition, HoldState::kNone);
-    execute_held_requests(older_requests, now);
+    execute_partition_requests(older_requests, now);
   }
 }
 
@@ -121,10 +121,24 @@ void RequestExecutor::retry_partitions(TimePoint now) {
     set_hold_state(*partition, HoldState::kNone);
     return true;
   };
-  execute_held_requests(held_.extract_ready_groups(settings.lease_duration / 4, now, end_hold),
-                        now);
+  execute_partition_requests(held_.extract_ready_groups(settings.lease_duration / 4, now, end_hold),
+                             now);
 }
 
+/// Runs whole groups of `held_`, and then the unkeyed requests of their flows, which are newer.
+void RequestExecutor::execute_partition_requests(const std::vector<HeldRequest>& requests,
+                                                 TimePoint now) {
+  execute_held_requests(requests, now);
+  // Otherwise later packets could overtake them once the record is steady.
+  for (const HeldRequest& held : requests) {
+    const auto* request = std::get_if<Ipv6Request>(&held.request);
+    if (request != nullptr && unkeyed_.may_have_requests(request->id)) {
+      release_unkeyed_requests(request->id, request->key, now);
+    }
+  }
+}
+
+/// Runs only `requests`, because a caller further up may have older ones than any that still wait.
 void RequestExecutor::execute_held_requests(const std::vector<HeldRequest>& requests,
                                             TimePoint now) {
   for (const HeldRequest& held : requests) {
@@ -160,13 +174,6 @@ void RequestExecutor::execute_held_requests(const std::vector<HeldRequest>& requ
     const Verdict verdict = std::visit(execute, held.request);
     if (verdict != kDeferredReply) {
       replies_.add_deferred_reply(held.origin.target, verdict);
-    }
-  }
-  // Otherwise later packets could overtake them once the record is steady.
-  for (const HeldRequest& held : requests) {
-    const auto* request = std::get_if<Ipv6Request>(&held.request);
-    if (request != nullptr && unkeyed_.may_have_requests(request->id)) {
-      release_unkeyed_requests(request->id, request->key, now);
     }
   }
 }

@@ -49,6 +49,34 @@ TEST_F(ShortRequestTest, full_request_does_not_overtake_a_waiting_one) {
   EXPECT_EQ(decide_packet(kLookup), kDropUnknown);
 }
 
+// Seed 111023299. The owner runs the re-sent reader and its next write together (rule 18), while
+// later requests of the partition are still held.
+TEST_F(ShortRequestTest, waiting_request_does_not_overtake_a_held_one_behind_resent_packets) {
+  ASSERT_EQ(decide_packet(kData, kSecondIngress), kAcceptNew);
+  cut_data(interface_, simulation_.clients.get_process(0));
+  const std::uint32_t reader = submit_packet(kLookup);
+  submit_packet(kDelete);
+  ASSERT_EQ(decide_packet(kLookup, kSecondIngress), kDropUnknown);
+  const Process& second_interface = cluster_.get_member(kFirstInterfaceCardId + 1);
+  const auto request_cut = cut_data(second_interface, a_);
+  const auto lease_cut = cut_link(b_, a_);
+  environment_.run_for(cluster_.config.settings.lease_duration);
+  network_.remove_cut(request_cut);
+  ASSERT_TRUE(environment_.run_until([&] { return count_held_requests() == 2; }, 100ms));
+
+  const std::uint32_t deletion = submit_packet(kDelete, kSecondIngress);
+  reply_cut_ = cut_data(a_, second_interface);
+  const std::uint32_t datagram = submit_packet(kData, kSecondIngress);
+  ASSERT_EQ(count_held_requests(), 4);
+  network_.remove_cut(lease_cut);
+  ASSERT_TRUE(environment_.run_until([&] { return count_held_requests() == 0; }, 10ms));
+  network_.remove_cut(reply_cut_);
+  EXPECT_EQ(wait_for_verdict(reader), kAcceptEstablished);
+  EXPECT_EQ(wait_for_verdict(deletion), kDropUnknown);
+  EXPECT_EQ(wait_for_verdict(datagram), kAcceptNew);
+  EXPECT_EQ(decide_packet(kLookup), kAcceptEstablished);
+}
+
 TEST_F(ShortRequestTest, silent_interface_card_delays_only_its_own_packets) {
   const std::uint32_t first = submit_unkeyed_packet(interface_);
   EXPECT_EQ(decide_packet(kReply, kSecondIngress), kAcceptEstablished);
