@@ -11,6 +11,7 @@ import sys
 from pathlib import Path
 
 from driver.benchmark import Options
+from driver.comparison import CASES, compare_builds
 from driver.disturbances import FAILURE_KINDS, LAYOUTS
 from driver.flood import FAULTS, FLOOD_KINDS, FLOOD_NAMES
 from driver.local_cluster import BenchmarkError
@@ -33,7 +34,7 @@ def create_parser() -> argparse.ArgumentParser:
         formatter_class=argparse.RawDescriptionHelpFormatter,
     )
     add_argument = parser.add_argument
-    add_argument("target", choices=TARGETS)
+    add_argument("target", choices=[*TARGETS, "compare"])
     add_argument("--rate", type=parse_count, help="packets a second, or max")
     add_argument("--duration", dest="duration_s", type=float, help="seconds")
     add_argument("--warm-up", dest="warm_up_s", type=float, help="seconds")
@@ -72,7 +73,7 @@ def create_parser() -> argparse.ArgumentParser:
                  help="run in this many network namespaces, and add network faults; requires root")
     add_argument("--only", dest="event_pattern", type=lambda text: re.compile(text),
                  default="", metavar="REGEX",
-                 help="of single-faults, workloads and T13: selects runs by their printed names")
+                 help="of single-faults, workloads, T13 and compare: selects runs by their names")
     add_argument = parser.add_argument_group("T6 and T7").add_argument
     add_argument("--layout", dest="layout_name", choices=LAYOUTS,
                  help="default: chassis for T6, dedicated for T7")
@@ -82,19 +83,35 @@ def create_parser() -> argparse.ArgumentParser:
                  help="the kinds of card to disturb (default: both)")
     add_argument("--failures", dest="failure_kinds", nargs="+", choices=FAILURE_KINDS,
                  help="of T7 (default: crash pause); isolation puts every link on UDP, as root")
+    add_argument = parser.add_argument_group(
+        "compare", f"runs {', '.join(CASES)} at a reduced size on one build, or two alternately"
+    ).add_argument
+    add_argument("build_directories", nargs="*", type=Path, metavar="BUILD",
+                 help="the baseline's build directory and the candidate's, or only one")
+    add_argument("--repeats", dest="repeat_count", type=int, choices=range(1, 11), metavar="1..10",
+                 help="runs of each case and build (default: 3 for two builds, 1 for one)")
     return parser
 
 
 def main() -> int:
-    arguments = vars(create_parser().parse_args())
+    parser = create_parser()
+    arguments = vars(parser.parse_intermixed_args())
     target_name = arguments.pop("target")
     output_file = arguments.pop("output")
+    build_directories = arguments.pop("build_directories")
+    repeat_count = arguments.pop("repeat_count")
+    if target_name != "compare" and (build_directories or repeat_count):
+        parser.error(f"BUILD and --repeats are for compare, not for {target_name}")
+    if target_name == "compare" and output_file:
+        parser.error("compare has no --output")
     if arguments["embedded_worker_count"] is not None:
         arguments["roles"] = ["service"]  # No standalone interface card has packets.
     # SystemExit unwinds the stack, which stops the cluster.
     for signal_number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):
         signal.signal(signal_number, lambda number, _frame: sys.exit(128 + number))
     try:
+        if target_name == "compare":
+            return 0 if compare_builds(Options(**arguments), build_directories, repeat_count) else 1
         result = TARGETS[target_name](Options(**arguments))
     except (BenchmarkError, OSError, subprocess.SubprocessError) as error:
         print(f"error: {error}", file=sys.stderr)

@@ -8,6 +8,8 @@ from pathlib import Path
 REFERENCE_CORE_COUNT = 32
 # The chassis's interface cards start on six cores, and its generator has five.
 CHASSIS_INGRESS_CORE_COUNT = 11
+# New connections a second in the chassis and the embedded layout.
+CONNECTION_RATE = 2e6
 # With N service cards, `flowring up` requires up to N / (N - 1) times as much.
 BYTES_PER_CONNECTION = 320
 # It also requires up to these, whatever the capacity.
@@ -44,6 +46,8 @@ class Layout:
 CHASSIS = Layout(48, 12, 150_000_000, 350_000_000)
 DEDICATED = Layout(16, 12, 50_000_000, 120_000_000)
 DEDICATED_LARGE = Layout(16, 12, 50_000_000, 350_000_000)
+# Its interface cards are the generator's workers.
+EMBEDDED = Layout(16, 14, 150_000_000, 320_000_000)
 UDP = Layout(8, 4, 25_000_000, 60_000_000)
 
 

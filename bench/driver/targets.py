@@ -1,6 +1,7 @@
 """The measurement of each target."""
 
 from collections.abc import Callable
+from dataclasses import replace
 
 from . import flood, layout, overload, redis_peer, workloads
 from .benchmark import Benchmark, Load, Options, Result
@@ -46,10 +47,30 @@ def measure_chassis(options: Options) -> Result:
     return Result(measurement.packet_rate, "packets/s", benchmark.measurements)
 
 
-def measure_table_growth(benchmark: Benchmark, profile: str) -> Measurement:
-    new_connection_count = 2 * benchmark.layout.connection_count
+def create_embedded_benchmark(options: Options, full_layout: layout.Layout) -> Benchmark:
+    return Benchmark(replace(options, embedded_worker_count=options.embedded_worker_count or 0),
+                     full_layout)
+
+
+def make_embedded_load(benchmark: Benchmark, warm_up_s: float, duration_s: float) -> Load:
+    return Load(warm_up_s=warm_up_s, duration_s=duration_s, profile_arguments=[
+        f"--connection-rate={layout.CONNECTION_RATE * benchmark.scale_factor:.0f}"])
+
+
+def measure_embedded(options: Options) -> Result:
+    """packets/s of 16 service cards and 14 embedded workers in a closed loop"""
+    benchmark = create_embedded_benchmark(options, layout.EMBEDDED)
+    load = make_embedded_load(benchmark, *((130, 120) if options.is_full else (8, 10)))
+    return Result(benchmark.measure_main_load(load).packet_rate, "packets/s",
+                  benchmark.measurements)
+
+
+def measure_table_growth(benchmark: Benchmark, profile: str, growth_factor: int = 2,
+                         max_duration_s: float = 60) -> Measurement:
+    """Opens `growth_factor` times as many connections as the layout has open."""
+    new_connection_count = growth_factor * benchmark.layout.connection_count
     return benchmark.measure_main_load(Load(
-        duration_s=60, warm_up_s=0, settings=["unconfirmed_quota_percent=100"],
+        duration_s=max_duration_s, warm_up_s=0, settings=["unconfirmed_quota_percent=100"],
         awaits_resizing=not benchmark.options.is_cold, uses_control_cpu=True,
         profile_arguments=[f"--profile={profile}",
                            f"--max-new-connections={new_connection_count}"]))
@@ -96,6 +117,7 @@ TARGETS: dict[str, Callable[[Options], Result]] = {
     "T9": flood.measure_floods,
     "T10": measure_card_scaling,
     "T13": measure_frames,
+    "T14": measure_embedded,
     "hot-connections": overload.measure_hot_connections,
     "slow-card": overload.measure_slow_card,
     "overload": overload.measure_overload,

@@ -19,13 +19,13 @@ from .controller_log import ControllerLog
 from .cpu_profile import CpuProfile, record_profile
 from .disturbances import LAYOUTS, get_worst_delay_ms, leave_client_cpus
 from .fault_run import start_benchmark_cluster, start_benchmark_traffic
+from .layout import CONNECTION_RATE
 from .measurement import Measurement
 from .process_sampler import (
     SAMPLE_INTERVAL_S, ProcessSample, ProcessSampler, compute_increase, compute_rate,
     list_child_pids,
 )
 
-CONNECTION_RATE = 2e6
 # A card has finished a phase when it has done this fraction of its own work in it.
 FINISHED_FRACTION = 0.99
 TIMELINE_INTERVAL_S = 0.025
