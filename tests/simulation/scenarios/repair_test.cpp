@@ -91,7 +91,7 @@ TEST_F(RepairTest, only_complete_copy_outside_a_failing_domain_keeps_its_card_a_
     targets.update_targets(builder.get_members(), state.get_tokens(), state.get_partition_count());
     add_repair_steps(state, targets, builder);
   });
-  EXPECT_NE(find_replica(get_assignment(), c_.node_id), nullptr);
+  EXPECT_TRUE(holds_live_copy(get_assignment(), c_.node_id));
   resume_controller();
   EXPECT_EQ(decide_packet(kData), kAcceptEstablished);
 }
