@@ -52,7 +52,7 @@ A cheaper filter in the client would be as inexact as the sequencer.
 | Once the last reachable card made no writes, it logged no RST, but still advanced the numbers. One of 24,000 seeds then dropped a re-sent RST as stale, by a later segment of its ingress | That card logs the verdict or the refusal of an RST on its own copy. Refusing every RST would not help, since the second attempt would still be decided after that segment |
 | A packet whose verdict needed a replaced policy counted as one that would change the record, so the search went on to a record from before its submission. One seed got `new` for `established` | It gets `timeout`. A packet that could open a connection also passes no change of the policy, since the old one may have denied it |
 | A backfill's results precede its entries. If its sender died between them, the new owner answered a FIN from its result, and merged the record without that FIN | The results of an unfinished backfill are not used, and a merge discards them. Ignoring all results of an incomplete owner was simpler, but four scenarios then lost a verdict that was certain |
-| The refusal of a SYN on a dirty record waited for a dead replica. The repair discarded it, and the second attempt timed out behind its next write (seed 86000906) | A refusal does not wait for the replica |
+| The refusal of a SYN on a dirty record waited for a dead replica. The repair discarded it, and the second attempt timed out behind its next write (seed 86000906) | A refusal does not wait for the replica (`RefusalTest`) |
 | The first batch of a link is always late, which would set the bit after every failover | It has no deadline and nothing overtakes it, so it is redirected instead |
 | A late packet could be overtaken by a write whose reply a repair then discarded. Its next attempt was not marked as re-sent, and ran after that write. The sequencer had hidden this | The interface card marks it, or refuses it during a transfer (`LatePacketTest`) |
 | A client that does not poll can send the next write later than `max_hold_ms` after a refusal | A packet of that age uses only the next write's own record |

@@ -83,6 +83,9 @@ MUTATIONS = {
         ""),
     "refusal_by_interface_card": Edit(
         "steering/request_pool.h", "refusals_.record_refusal();", ""),
+    "immediate_refusal": Edit(
+        "service/datapath/request_executor.cpp", "staged.request.is_resent() ? commit_decision",
+        "true ? commit_decision"),
     "waiting_verdict_order": Edit(
         "service/replication/output_commit.cpp", "verdicts.size() > 1 &&", "false &&"),
     "tombstone_verdict_order": Edit(

@@ -62,11 +62,6 @@ TEST(RandomSeedTest, fixed_seeds_pass_with_failure_domains) {
   EXPECT_GT(results.probe_counts["domain_isolation"], 0);
 }
 
-// This case has no directed scenario. See journal/resent-packets.md.
-TEST(RandomSeedTest, refusal_does_not_wait_for_a_dead_replica) {
-  EXPECT_THAT(run_seeds({.first_seed = 86000906}).failures, testing::IsEmpty());
-}
-
 TEST(RandomSeedTest, seed_determines_the_run) {
   const auto get_probe_counts = [](std::uint64_t first_seed, std::uint32_t job_count) {
     return run_seeds({.first_seed = first_seed, .seed_count = 10, .job_count = job_count})

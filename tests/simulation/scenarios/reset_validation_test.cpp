@@ -167,6 +167,24 @@ TEST_F(ResetValidationTest, retired_owner_revokes_saved_numbers_that_its_success
   EXPECT_TRUE(stays_open());
 }
 
+// Seed 84003006. A tracks the writes that save numbers by partition, so that of another connection
+// revokes this one's. The right RST then stays unverified, which the checker must allow in a merge.
+TEST_F(ResetValidationTest, merge_can_revoke_the_saved_numbers_of_a_handshake) {
+  Flow& neighbor = add_flow_to_partition();
+  for (const Packet& packet : {kSyn, kSynAck, kData, kAdvance}) {
+    simulation_.clients.submit_packet(neighbor, packet, kFirstIngress);
+    simulation_.wait_for_results();
+  }
+  cut_data(b_, a_);
+  cut_data(c_, b_);
+  environment_.run_for(kLongTimeout / 8 + 3s);
+  commit_repair(a_, c_);
+  crash_and_repair(b_, d_);
+  EXPECT_EQ(decide_reset(kAckNumbers[0]), kAcceptEstablished);
+  // A closed record would accept this stale RST.
+  EXPECT_EQ(decide_reset(kAckNumbers[0] - 1), kDropInvalid);
+}
+
 TEST_F(ResetValidationTest, first_advance_of_a_saved_number_waits_for_the_replica) {
   decide_packet({PacketKind::kData, false, kAckNumbers[1]});
   environment_.run_for(12s);

@@ -68,6 +68,14 @@ void Scenario::open_connection() {
   EXPECT_EQ(decide_packet(kData), kAcceptEstablished);
 }
 
+Flow& Scenario::add_flow_to_partition() {
+  for (;;) {
+    if (Flow& flow = simulation_.clients.add_flow({}); flow.partition == flow_.partition) {
+      return flow;
+    }
+  }
+}
+
 bool Scenario::can_commit_step(StepKind kind, const Process& card) const {
   return can_apply_step({kind, get_range(), card.node_id}, get_assignment(),
                         cluster_.get_state().get_member_table());

@@ -48,6 +48,8 @@ class Scenario : public testing::Test {
   /// Waits for longer than a lease.
   bool stays_pending(std::uint32_t operation);
   void open_connection();
+  /// Returns a further TCP flow of the same partition.
+  Flow& add_flow_to_partition();
   const RecordValue& get_record(const ServiceProcess& card);
 
   // Entries for the flow's partition. Each reaches all cards that are not lagging.
