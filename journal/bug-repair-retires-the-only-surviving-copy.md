@@ -1,5 +1,7 @@
 # A repair retired the only copy that survived the loss of a domain
 
+Superseded: [the third copy now survives the repair](bug-promoted-card-merges-its-own-copy.md), which also fixes the last section.
+
 `simulator --domains --seed 28` failed on c3218777 with a timeout under a single fault.
 
 Partition 2 was (3; 5, 7) with an open transfer when the domain of cards 3, 5 and 6 crashed. Card 5 restarted first, so the first repair

@@ -274,7 +274,7 @@ std::vector<PartitionStep> decode_steps(const proto::PartitionSteps& message,
     const PartitionId begin = message.first_partitions(index);
     const PartitionId end = begin + message.partition_counts(index);
     check_log_field(begin < end && end <= partition_count, "partition range");
-    check_log_field(message.kinds(index) <= static_cast<std::uint32_t>(StepKind::kDropBackup),
+    check_log_field(message.kinds(index) <= static_cast<std::uint32_t>(StepKind::kPromote),
                     "step kind");
     steps.push_back({static_cast<StepKind>(message.kinds(index)), PartitionRange{begin, end},
                      get_node(message.nodes(index)), get_node(message.new_replicas(index))});

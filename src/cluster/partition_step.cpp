@@ -50,6 +50,16 @@ bool can_repair(const PartitionStep& step, const Assignment& assignment,
          (survivor == nullptr || survivor->holder != step.new_replica);
 }
 
+bool can_promote(const PartitionStep& step, const Assignment& assignment,
+                 const MemberTable& members) {
+  const auto has_failed = [&](const Copy& copy) { return !members.is_reachable(copy.holder); };
+  return count_complete_copies(assignment) == 3 && find_replica(assignment, step.node) != nullptr &&
+         members.is_reachable(step.node) &&
+         (has_failed(assignment.owner) || std::ranges::any_of(assignment.replicas, has_failed)) &&
+         step.new_replica != step.node &&
+         (step.new_replica == kNoNode || can_hold_new_copy(step.new_replica, members));
+}
+
 void start_term(RingVersion version, Assignment& assignment) {
   assignment.previous_term = assignment.term;
   assignment.term = version;
@@ -70,7 +80,9 @@ void apply_transfer(NodeId node, RingVersion version, Assignment& assignment) {
 
 void apply_repair(const PartitionStep& step, RingVersion version, const MemberTable& members,
                   Assignment& assignment) {
-  const Copy* survivor = select_surviving_copy(assignment, step.node, members);
+  const Copy* survivor = step.kind == StepKind::kPromote
+                             ? find_replica(assignment, step.node)
+                             : select_surviving_copy(assignment, step.node, members);
   // A complete third copy is retired too: the survivor may be failing with the same host.
   const auto retire_copy = [&](const Copy& copy, bool was_owner) {
     if (&copy != survivor && (copy.holder == step.node || copy.is_complete)) {
@@ -217,6 +229,8 @@ bool can_apply_step(const PartitionStep& step, const Assignment& assignment,
       return can_remove_replica(assignment, step.node);
     case StepKind::kRepair:
       return can_repair(step, assignment, members);
+    case StepKind::kPromote:
+      return can_promote(step, assignment, members);
     case StepKind::kDeclareLoss:
       return assignment.term != 0 && !assignment.owner.is_complete;
     case StepKind::kRollBack:
@@ -279,6 +293,7 @@ void apply_step(const PartitionStep& step, RingVersion version, const MemberTabl
       assignment.replicas.erase(get_replica_position(assignment, step.node));
       break;
     case StepKind::kRepair:
+    case StepKind::kPromote:
       apply_repair(step, version, members, assignment);
       break;
     case StepKind::kRollBack:

@@ -27,6 +27,9 @@ enum class StepKind : std::uint8_t {
   /// and recovery starts again.
   kRestoreCopy,
   kDropBackup,
+  /// A repair of three complete copies in which the replica `node` survives. Both others are
+  /// retired, and `new_replica` gets an empty one.
+  kPromote,
 };
 
 /// One change to the assignments of a run of partitions. docs/protocol.md lists the steps.

@@ -36,13 +36,16 @@ class RepairPlanner {
       const Copy* survivor = select_surviving_copy(assignment, node, members_);
       const NodeId owner = survivor != nullptr ? survivor->holder : node;
       const NodeId outside_holder = find_outside_holder(assignment, owner, node);
-      const NodeId new_replica =
-          outside_holder != kNoNode ? outside_holder : select_new_replica(owner, target);
+      const PartitionStep repair =
+          outside_holder != kNoNode
+              ? PartitionStep{StepKind::kPromote, target.range, outside_holder,
+                              select_new_replica(outside_holder, target)}
+              : PartitionStep{StepKind::kRepair, target.range, node,
+                              select_new_replica(owner, target)};
       const NodeId backup_holder =
           is_replica_needed_as_backup(assignment, node, members_) ? node : kNoNode;
       for (const PartitionStep& step :
-           {PartitionStep{StepKind::kRemoveReplica, target.range, node, backup_holder},
-            PartitionStep{StepKind::kRepair, target.range, node, new_replica}}) {
+           {PartitionStep{StepKind::kRemoveReplica, target.range, node, backup_holder}, repair}) {
         if (can_apply_step(step, assignment, members_)) {
           return step;
         }
@@ -52,20 +55,19 @@ class RepairPlanner {
   }
 
  private:
-  /// An `owner` in the failure domain of `failed_node` may have failed with it. Returns the card of
-  /// a complete third copy outside that domain, or kNoNode. Only a holder can succeed `owner`.
+  /// An `owner` on the host or in the failure domain of `failed_node` may have failed with it.
+  /// Returns the card of a complete third copy outside, which must survive instead, or kNoNode.
   NodeId find_outside_holder(const Assignment& assignment, NodeId owner, NodeId failed_node) const {
     const Member* failed_member = members_.find_member(failed_node);
-    const auto is_outside = [&](NodeId node) {
-      return get_separation(*members_.find_member(node), *failed_member) ==
-             Separation::kOtherDomain;
-    };
-    if (failed_member == nullptr || owner == failed_node || is_outside(owner)) {
+    if (failed_member == nullptr || owner == failed_node) {
       return kNoNode;
     }
+    const auto get_node_separation = [&](NodeId node) {
+      return get_separation(*members_.find_member(node), *failed_member);
+    };
     const auto copy = std::ranges::find_if(assignment.replicas, [&](const Copy& replica) {
       return replica.is_complete && members_.is_reachable(replica.holder) &&
-             is_outside(replica.holder);
+             get_node_separation(replica.holder) > get_node_separation(owner);
     });
     return copy != assignment.replicas.end() ? copy->holder : kNoNode;
   }

@@ -96,6 +96,30 @@ TEST_F(PartitionStepTest, third_copy_survives_the_failure_of_both_cards_of_a_tra
                                                            RetiredCopy{{kA, 1, true}, 7, true}));
 }
 
+TEST_F(PartitionStepTest, promotion_needs_a_failed_holder_and_three_complete_copies) {
+  commit_step(StepKind::kAddReplica, kC);
+  commit_failure(kA);
+  EXPECT_FALSE(is_allowed(StepKind::kPromote, kB, kD));
+  commit_step(StepKind::kMarkComplete, kC);
+  EXPECT_TRUE(is_allowed(StepKind::kPromote, kC, kD));
+  EXPECT_FALSE(is_allowed(StepKind::kPromote, kC, kC));
+  EXPECT_FALSE(is_allowed(StepKind::kPromote, kC, kA));
+  EXPECT_FALSE(is_allowed(StepKind::kPromote, kD, kB));
+  commit_failure(kC);
+  EXPECT_FALSE(is_allowed(StepKind::kPromote, kC, kD));
+}
+
+TEST_F(PartitionStepTest, promotion_retires_both_cards_of_a_transfer) {
+  open_transfer();
+  EXPECT_FALSE(is_allowed(StepKind::kPromote, kB, kD));
+  commit_failure(kA);
+  commit_step(StepKind::kPromote, kB, kD);
+  EXPECT_EQ(get_assignment().owner, (Copy{kB, 1, true}));
+  EXPECT_THAT(get_assignment().replicas, ElementsAre(Copy{kD, 6, false}));
+  EXPECT_THAT(get_assignment().retired_copies, ElementsAre(RetiredCopy{{kC, 2, true}, 6, true},
+                                                           RetiredCopy{{kA, 1, true}, 6, true}));
+}
+
 TEST_F(PartitionStepTest, loss_after_a_rollback_counts_once_per_recovery) {
   commit_failure(kB);
   commit_step(StepKind::kRepair, kB);
