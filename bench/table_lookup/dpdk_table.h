@@ -8,6 +8,7 @@
 #include <sched.h>
 
 #include <cstring>
+#include <memory>
 #include <span>
 #include <vector>
 
@@ -43,7 +44,10 @@ inline int initialize_dpdk(Arena& arena, std::size_t heap_size) {
   std::array arguments = {"table_lookup", "--no-pci",         "--no-telemetry", "--no-huge",
                           "--no-shconf",  cpu_option.c_str(), "--log-level=1"};
   FLOWRING_CHECK(rte_eal_init(arguments.size(), const_cast<char**>(arguments.data())) >= 0);
-  void* memory = std::memset(arena.allocate(heap_size, kHugePageSize), 0, heap_size);
+  // An arena aligns its blocks only to cache lines.
+  std::size_t block_size = heap_size + kHugePageSize;
+  void* memory = arena.allocate(block_size);
+  std::memset(std::align(kHugePageSize, heap_size, memory, block_size), 0, heap_size);
   FLOWRING_CHECK(rte_malloc_heap_create("tables") == 0);
   FLOWRING_CHECK(
       rte_malloc_heap_memory_add("tables", memory, heap_size, nullptr, 0, kHugePageSize) == 0);
