@@ -1,5 +1,7 @@
 # Cards took twice the memory that `up` checked for
 
+The 135 bytes and the measured bound are superseded by `memory-limit.md`.
+
 **Found by** an independent test of the core.
 
 **Symptom.** `up` required 180 bytes per connection, and the manual planned for 192. Four cards took 261 with a constant mix of the families, and

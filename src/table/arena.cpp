@@ -14,6 +14,7 @@
 #include <fmt/core.h>
 
 #include "base/check.h"
+#include "table/memory_limit.h"
 #include "table/page_prefaulter.h"
 
 namespace flowring {
@@ -55,11 +56,6 @@ constexpr std::size_t align_size(std::size_t size) {
   return (std::max<std::size_t>(size, 1) + kBlockAlignment - 1) / kBlockAlignment * kBlockAlignment;
 }
 
-/// Returns how far beyond `used_size` pages are faulted in.
-std::size_t compute_headroom(std::size_t used_size) {
-  return std::clamp(used_size / 2, 3 * kHugePageSize, 8 * kHugePageSize);
-}
-
 }  // namespace
 
 struct Arena::Implementation {
@@ -75,6 +71,9 @@ struct Arena::Implementation {
     gap_byte_count -= gap->second;
     gaps_by_size.erase({gap->second, gap->first});
     gaps.erase(gap);
+  }
+  std::size_t get_largest_gap_size() const {
+    return gaps_by_size.empty() ? 0 : gaps_by_size.rbegin()->first;
   }
   /// Joins it with the adjacent ones.
   void add_gap(std::size_t offset, std::size_t size) {
@@ -116,10 +115,31 @@ double Arena::read_resident_headroom() const {
   is_headroom_resident_ = implementation_->prefaulter.has_reached_target();
   return (static_cast<double>(implementation_->prefaulter.get_resident_size()) -
           static_cast<double>(used_size)) /
-         static_cast<double>(compute_headroom(used_size));
+         static_cast<double>(compute_arena_headroom(used_size));
 }
 
 std::size_t Arena::get_used_size() const { return implementation_->used_size; }
+
+std::size_t Arena::get_allocated_size() const {
+  return implementation_->used_size - implementation_->gap_byte_count;
+}
+
+void Arena::set_size_limit(std::size_t size) {
+  size_limit_ = size;
+  update_pressure();
+}
+
+void Arena::update_pressure() {
+  // Fractions of the size limit.
+  constexpr std::size_t kHighPressureDivisor = 32;
+  constexpr std::size_t kCriticalPressureDivisor = 64;
+  const Implementation& arena = *implementation_;
+  const std::size_t room =
+      std::max(size_limit_ - std::min(size_limit_, arena.used_size), arena.get_largest_gap_size());
+  pressure_ = room < size_limit_ / kCriticalPressureDivisor ? MemoryPressure::kCritical
+              : room < size_limit_ / kHighPressureDivisor   ? MemoryPressure::kHigh
+                                                            : MemoryPressure::kNone;
+}
 
 void Arena::set_tag(const void* block, std::uint32_t tag) {
   Implementation& arena = *implementation_;
@@ -134,7 +154,8 @@ bool Arena::needs_compaction() const {
   constexpr std::size_t kLargeGapDivisor = 64;
   const Implementation& arena = *implementation_;
   return arena.gap_byte_count > arena.used_size / kMaxGapsDivisor &&
-         arena.gaps_by_size.rbegin()->first < arena.used_size / kLargeGapDivisor;
+         (arena.get_largest_gap_size() < arena.used_size / kLargeGapDivisor ||
+          pressure_ != MemoryPressure::kNone);
 }
 
 std::optional<Arena::TaggedBlock> Arena::find_block_after_gap(const void* address) const {
@@ -158,6 +179,7 @@ std::byte* Arena::move_into_gap(std::byte* block, std::size_t size) {
   auto tag = arena.tags.extract(offset + gap_size);
   tag.key() = offset;
   arena.tags.insert(std::move(tag));
+  update_pressure();
   return static_cast<std::byte*>(std::memmove(&arena.bytes[offset], block, size));
 }
 
@@ -172,6 +194,7 @@ void* Arena::do_allocate(std::size_t size, std::size_t alignment) {
     if (gap_size != block_size) {
       arena.add_gap(offset + block_size, gap_size - block_size);
     }
+    update_pressure();
     return &arena.bytes[offset];
   }
   const auto last_gap = arena.gaps.rbegin();
@@ -186,10 +209,12 @@ void* Arena::do_allocate(std::size_t size, std::size_t alignment) {
   }
   arena.used_size = offset + block_size;
   is_headroom_resident_ = false;
-  const auto reserve_size =
-      static_cast<std::size_t>(reserve_fraction_ * static_cast<double>(arena.used_size));
-  arena.prefaulter.set_target_size(arena.used_size + compute_headroom(arena.used_size) +
-                                   reserve_size);
+  const auto size_with_reserve =
+      static_cast<std::size_t>((1 + reserve_fraction_) * static_cast<double>(get_allocated_size()));
+  arena.prefaulter.set_target_size(
+      std::max(arena.used_size, std::min(size_with_reserve, size_limit_)) +
+      compute_arena_headroom(arena.used_size));
+  update_pressure();
   return &arena.bytes[offset];
 }
 
@@ -198,6 +223,7 @@ void Arena::do_deallocate(void* pointer, std::size_t size, std::size_t alignment
   if (const std::size_t offset = arena.to_offset(pointer); offset < arena.bytes.size()) [[likely]] {
     arena.tags.erase(offset);
     arena.add_gap(offset, align_size(size));
+    update_pressure();
   } else {
     std::pmr::new_delete_resource()->deallocate(pointer, size, alignment);
   }

@@ -14,6 +14,13 @@ inline constexpr double kMinHeadroomForResizing = 0.75;
 inline constexpr double kMinHeadroomForBackfill = 0.5;
 inline constexpr double kMinHeadroomForCreation = 0.25;
 
+/// How little room an Arena has within its size limit.
+enum class MemoryPressure : std::uint8_t {
+  kNone,
+  kHigh,      ///< Its owner must shrink and move blocks before other work.
+  kCritical,  ///< Work that allocates must also wait.
+};
+
 /// A best-fit allocator over one huge-page mapping, shared by all tables of a card. Background
 /// threads fault in the pages beyond the highest allocation, because the first touch of a huge
 /// page takes up to 8 ms in a virtual machine. What does not fit in the mapping comes from the
@@ -29,11 +36,18 @@ class Arena final : public std::pmr::memory_resource {
   double get_resident_headroom() const {
     return is_headroom_resident_ ? 1 : read_resident_headroom();
   }
-  /// Later growth also faults in `fraction` of the used size, beyond the headroom. After `fraction`
-  /// is lowered, that memory can be allocated without any page fault.
+  /// Later growth also faults in `fraction` of the allocated size, beyond the headroom. After
+  /// `fraction` is lowered, that memory can be allocated without any page fault.
   void set_reserve_fraction(double fraction) { reserve_fraction_ = fraction; }
   /// Returns the end offset of the highest allocation so far.
   std::size_t get_used_size() const;
+  /// Returns the used size without the gaps.
+  std::size_t get_allocated_size() const;
+
+  /// Sets the used size that the owner stays within, by reacting to get_pressure(). Only the
+  /// headroom is faulted in beyond it. An allocation never fails.
+  void set_size_limit(std::size_t size);
+  MemoryPressure get_pressure() const { return pressure_; }
 
   // Compaction. Shrinking tables leave gaps that are too small for growing ones.
   struct TaggedBlock {
@@ -53,12 +67,15 @@ class Arena final : public std::pmr::memory_resource {
   struct Implementation;
 
   double read_resident_headroom() const;
+  void update_pressure();
   void* do_allocate(std::size_t size, std::size_t alignment) override;
   void do_deallocate(void* pointer, std::size_t size, std::size_t alignment) override;
   bool do_is_equal(const memory_resource& other) const noexcept override { return this == &other; }
 
   std::unique_ptr<Implementation> implementation_;
   double reserve_fraction_ = 0;
+  std::size_t size_limit_ = SIZE_MAX;
+  MemoryPressure pressure_ = MemoryPressure::kNone;
   /// True until an allocation requests more pages, and again once they are resident.
   mutable bool is_headroom_resident_ = true;
 };

@@ -5,6 +5,13 @@
 #include <utility>
 
 namespace flowring {
+namespace {
+
+std::uint32_t compute_slot_count(std::uint32_t entry_count, double load_factor) {
+  return 1 + static_cast<std::uint32_t>(entry_count / load_factor);
+}
+
+}  // namespace
 
 RecordTable::RecordTable(RecordTable&& other) noexcept
     : view_(std::exchange(other.view_, {})),
@@ -56,10 +63,7 @@ void RecordTable::erase_entry(Slot& slot) {
 }
 
 void RecordTable::store_device_path_id(const Slot& slot, DevicePathId id) {
-  if (attributes_ == nullptr) {
-    allocate_attributes();
-  }
-  attributes_[&slot - view_.slots] = static_cast<std::uint8_t>(id);
+  set_attributes(slot, (get_attributes(slot) & kMarkBit) | id);
 }
 
 void RecordTable::mark_entry(const Slot& slot) {
@@ -70,8 +74,12 @@ void RecordTable::clear_marks() {
   if (attributes_ == nullptr) {
     return;
   }
-  std::fill(attributes_ + slot_count_, attributes_ + get_attributes_size(), 0);
-  if (std::count(attributes_, attributes_ + slot_count_, 0) == slot_count_) {
+  std::uint8_t remaining_bits = 0;
+  for (std::uint8_t& attributes : std::span(attributes_, slot_count_)) {
+    attributes &= ~kMarkBit;
+    remaining_bits |= attributes;
+  }
+  if (remaining_bits == 0) {
     free_attributes();
   }
 }
@@ -106,6 +114,16 @@ bool RecordTable::resize_to_plan() {
   return has_room;
 }
 
+bool RecordTable::shrink_table(std::uint32_t min_slot_count) {
+  const std::uint32_t slot_count =
+      std::max(min_slot_count, compute_slot_count(entry_count_, context_->get_copy_load_factor()));
+  const bool is_oversized = TableContext::is_oversized(view_, slot_count);
+  if (is_oversized) {
+    resize_table(slot_count);
+  }
+  return is_oversized;
+}
+
 bool RecordTable::exceeds_max_load(std::uint32_t entry_count) const {
   return entry_count > view_.get_home_slot_count() * context_->get_max_load_factor();
 }
@@ -130,8 +148,8 @@ void RecordTable::grow_table() {
 void RecordTable::resize_for_entries(std::uint32_t entry_count, double load_factor) {
   // Spare room in a small table saves several allocations.
   constexpr std::uint32_t kMaxSpareCount = 8;
-  entry_count += std::min(entry_count, kMaxSpareCount);
-  resize_table(1 + static_cast<std::uint32_t>(entry_count / load_factor));
+  resize_table(
+      compute_slot_count(entry_count + std::min(entry_count, kMaxSpareCount), load_factor));
 }
 
 void RecordTable::resize_table(std::uint32_t home_slot_count, std::uint32_t min_overflow_count) {
@@ -172,7 +190,7 @@ bool RecordTable::copy_entries(const RecordTable& source) {
 std::span<std::byte> RecordTable::move_into_gap(std::byte* block) {
   Arena& arena = *context_->get_arena();
   if (block == reinterpret_cast<std::byte*>(attributes_)) {
-    const std::span moved(arena.move_into_gap(block, get_attributes_size()), get_attributes_size());
+    const std::span moved(arena.move_into_gap(block, slot_count_), slot_count_);
     attributes_ = reinterpret_cast<std::uint8_t*>(moved.data());
     return moved;
   }
@@ -228,13 +246,13 @@ void RecordTable::free_slots() {
 }
 
 void RecordTable::allocate_attributes() {
-  const std::size_t size = get_attributes_size();
-  attributes_ = static_cast<std::uint8_t*>(std::memset(allocate_block(size), 0, size));
+  attributes_ =
+      static_cast<std::uint8_t*>(std::memset(allocate_block(slot_count_), 0, slot_count_));
 }
 
 void RecordTable::free_attributes() {
   if (attributes_ != nullptr) {
-    context_->get_memory().deallocate(std::exchange(attributes_, nullptr), get_attributes_size(),
+    context_->get_memory().deallocate(std::exchange(attributes_, nullptr), slot_count_,
                                       kCacheLineSize);
   }
 }

@@ -14,7 +14,7 @@ namespace flowring {
 /// of an id and a value, so most lookups read one cache line and nearly all stay within one page.
 /// Probes do not wrap; they run on into overflow slots, the last of which is always empty.
 ///
-/// What a lookup does not need is in parallel arrays: an IPv6 key's remainder, and nine bits of
+/// What a lookup does not need is in parallel arrays: an IPv6 key's remainder, and a byte of
 /// attributes. The attributes take memory only while one is not 0.
 ///
 /// Not thread-safe. Every mutation invalidates references to slots.
@@ -76,6 +76,10 @@ class RecordTable {
   /// Gives the table its planned size. Returns false if that is too small for its entries.
   bool resize_to_plan();
 
+  /// Shrinks the table to `min_slot_count` home slots, or to what its entries need if that is more.
+  /// Returns false if that would save too little.
+  bool shrink_table(std::uint32_t min_slot_count);
+
   /// Applies Arena::move_into_gap() to `block`, and returns its new range. That is empty if the
   /// block is not of this table. The tag of a table's blocks is its get_table_index().
   std::span<std::byte> move_into_gap(std::byte* block);
@@ -130,7 +134,7 @@ class RecordTable {
 
   /// See Entry::device_path_id. It is 0 for an empty slot.
   DevicePathId get_device_path_id(const Slot& slot) const {
-    return attributes_ != nullptr ? attributes_[&slot - view_.slots] : 0;
+    return get_attributes(slot) & ~kMarkBit;
   }
   void set_device_path_id(const Slot& slot, DevicePathId id) {
     if (attributes_ != nullptr || id != 0) [[unlikely]] {
@@ -144,7 +148,7 @@ class RecordTable {
   void clear_marks();
 
  private:
-  static constexpr unsigned kMarkBit = 0x100;
+  static constexpr unsigned kMarkBit = 0x80;
   static_assert(kMaxDevicePathId < kMarkBit);
 
   template <typename Address, typename Visitor>
@@ -182,23 +186,15 @@ class RecordTable {
     }
   }
 
-  std::size_t get_attributes_size() const { return slot_count_ + (slot_count_ + 7) / 8; }
   unsigned get_attributes(const Slot& slot) const {
-    if (attributes_ == nullptr) {
-      return 0;
-    }
-    const std::size_t index = &slot - view_.slots;
-    return attributes_[index] | (attributes_[slot_count_ + index / 8] >> index % 8 & 1U) * kMarkBit;
+    return attributes_ != nullptr ? attributes_[&slot - view_.slots] : 0;
   }
   void set_attributes(const Slot& slot, unsigned attributes) {
     if (attributes_ == nullptr && attributes != 0) [[unlikely]] {
       allocate_attributes();
     }
     if (attributes_ != nullptr) {
-      const std::size_t index = &slot - view_.slots;
-      attributes_[index] = static_cast<std::uint8_t>(attributes);
-      std::uint8_t& marks = attributes_[slot_count_ + index / 8];
-      marks = (marks & ~(1U << index % 8)) | attributes / kMarkBit << index % 8;
+      attributes_[&slot - view_.slots] = static_cast<std::uint8_t>(attributes);
     }
   }
   void store_device_path_id(const Slot& slot, DevicePathId id);
@@ -222,7 +218,7 @@ class RecordTable {
   TableView view_;
   std::uint32_t slot_count_ = 0;
   std::uint32_t entry_count_ = 0;
-  /// A DevicePathId byte for each slot, then a mark bit for each.
+  /// For each slot, its DevicePathId and kMarkBit.
   std::uint8_t* attributes_ = nullptr;
   TableContext* context_;
   /// The entries at TableContext::kMinGrowthLoadPercent.

@@ -1,6 +1,15 @@
 #include "table/table_context.h"
 
 namespace flowring {
+namespace {
+
+/// Of the tables' planned bytes.
+constexpr double kMaxExcess = 1.05;
+// Each slot may also have a byte of attributes. The remainder is for the gaps.
+static_assert(kMaxExcess * (get_slot_size(true) + 1) / TableContext::kFinalLoadFactor <
+              kTableBytesPerRecord * 15.0 / 16);
+
+}  // namespace
 
 TableContext::TableContext(Arena* arena, const HashKey& hash_key, std::uint64_t entry_limit)
     : entry_limit_(std::max<std::uint64_t>(entry_limit, 1)),
@@ -18,8 +27,11 @@ void TableContext::update_plan(std::uint32_t table_count) {
         table_slot_count < kMinPlannedSlotCount ? 0 : static_cast<std::uint32_t>(table_slot_count);
     return slot_count * slot_size;
   };
-  planned_bytes_ = plan_family(families_[0], get_slot_size(false)) +
-                   plan_family(families_[1], get_slot_size(true));
+  const double planned_bytes = plan_family(families_[0], get_slot_size(false)) +
+                               plan_family(families_[1], get_slot_size(true));
+  table_count_ = table_count;
+  max_allocated_bytes_ = static_cast<std::uint64_t>(kMaxExcess * planned_bytes) +
+                         compute_table_overhead(entry_limit_, table_count);
 }
 
 double TableContext::choose_growth_load_factor() {

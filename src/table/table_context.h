@@ -7,6 +7,7 @@
 
 #include "packet/flow_hasher.h"
 #include "table/arena.h"
+#include "table/memory_limit.h"
 #include "table/table_view.h"
 
 namespace flowring {
@@ -33,17 +34,21 @@ class TableContext {
   /// Plans for `table_count` tables per family, and for the present mix of the families.
   void update_plan(std::uint32_t table_count);
   bool has_plan() const { return has_plan_; }
-  /// Returns true if `table` would have to grow before `entry_limit`, or if it is one of the tables
-  /// that make the card exceed 1.5 slots per entry at `entry_limit`.
-  bool deviates_from_plan(const TableView& table, bool is_ipv6) const {
+  /// Returns true if `table` would have to grow before `entry_limit`.
+  bool is_below_plan(const TableView& table, bool is_ipv6) const {
     constexpr double kMinPlanFraction = 1.01 * kFinalLoadFactor / kMaxLoadFactor;
-    const double planned_count = get_planned_slot_count(is_ipv6);
-    const double slot_count = table.get_home_slot_count();
-    return slot_count < kMinPlanFraction * planned_count ||
-           (slot_count > kMaxExcess * planned_count + kMinPlannedSlotCount && exceeds_plan());
+    return table.get_home_slot_count() < kMinPlanFraction * get_planned_slot_count(is_ipv6);
   }
-  bool exceeds_plan() const {
-    return has_plan_ && static_cast<double>(get_allocated_bytes()) > kMaxExcess * planned_bytes_;
+  /// Returns true if shrinking `table` to `slot_count` home slots is worth a rehash.
+  static bool is_oversized(const TableView& table, std::uint32_t slot_count) {
+    return table.get_home_slot_count() > slot_count + slot_count / 32 + kSlotsPerBucket;
+  }
+  /// Returns true if the tables together are so far above their plan that some must shrink.
+  bool exceeds_plan() const { return has_plan_ && get_allocated_bytes() > max_allocated_bytes_; }
+  /// Returns the size that the arena stays within. It follows the entries beyond `entry_limit`,
+  /// which only a repair brings.
+  std::uint64_t get_memory_limit() const {
+    return compute_table_memory_limit(std::max(entry_limit_, get_entry_count()), table_count_);
   }
   /// Returns the planned number of home slots, or 0 if the table is to grow with its entries.
   std::uint32_t get_planned_slot_count(bool is_ipv6) const {
@@ -78,6 +83,9 @@ class TableContext {
   double get_resident_headroom() const {
     return arena_ != nullptr ? arena_->get_resident_headroom() : 1;
   }
+  MemoryPressure get_memory_pressure() const {
+    return arena_ != nullptr ? arena_->get_pressure() : MemoryPressure::kNone;
+  }
   std::uint64_t get_entry_limit() const { return entry_limit_; }
   std::uint64_t get_entry_count() const {
     return families_[0].entry_count + families_[1].entry_count;
@@ -89,7 +97,6 @@ class TableContext {
   }
 
  private:
-  static constexpr double kMaxExcess = 1.5 * kFinalLoadFactor;
   /// Smaller tables differ too much in their entry counts, and are cheap to rehash.
   static constexpr double kMinPlannedSlotCount = 32;
 
@@ -114,7 +121,8 @@ class TableContext {
   double occupancy_per_entry_;
   Arena* arena_;
   bool has_plan_ = false;
-  double planned_bytes_ = 0;
+  std::uint32_t table_count_ = 0;
+  std::uint64_t max_allocated_bytes_ = 0;
   std::minstd_rand random_;
   FlowHasher hasher_;
 };

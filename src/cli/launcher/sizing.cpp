@@ -7,20 +7,20 @@
 #include <stdexcept>
 
 #include "base/heap_reserve.h"
+#include "base/partition.h"
 #include "cluster/member.h"
 #include "conntrack/result_log_size.h"
+#include "table/memory_limit.h"
 
 namespace flowring {
 namespace {
 
-/// Per record of a card's limit: IPv6 tables, the gaps that the IPv4 tables before them have left,
-/// and the reserve for a failover. See journal/bug-memory-check-too-low.md.
-constexpr double kBytesPerRecordCopy = 135;
+/// Per record of a card's limit: its tables and its result log.
+constexpr double kBytesPerRecordCopy =
+    kTableBytesPerRecord + static_cast<double>(kBytesPerLoggedResult) / kRecordsPerLoggedResult;
 constexpr double kBytesPerEmptyCard = 16e6;
-/// The spare slots of small tables, on a card with a copy of every partition.
-constexpr double kMaxTableOverheadBytes = 100e6;
-/// A card with fewer records than partitions leaves most of those tables unallocated.
-constexpr double kMaxTableOverheadBytesPerRecord = 1000;
+/// A Partition and its views.
+constexpr std::uint64_t kIndexBytesPerCopy = 288;
 constexpr std::uint64_t kDefaultCapacityPerCard = 2'500'000;
 constexpr std::uint64_t kMinDefaultCapacityPerCard = 1000;
 
@@ -51,13 +51,14 @@ std::uint32_t choose_network_timeout_ms(Duration min_round_trip) {
 /// Returns what each of `card_count` service cards may take beyond kBytesPerEmptyCard.
 double compute_service_card_bytes(std::uint32_t card_count, std::uint64_t record_limit) {
   // With one card down. The cards of other hosts would only lower it.
-  const double partition_fraction = 2.0 / (std::max(card_count, 3U) - 1);
-  const auto record_count = static_cast<double>(record_limit);
+  const std::uint64_t copy_count = 2 * kPartitionCount / (std::max(card_count, 3U) - 1);
   // From 5% of its limit on, a card sizes its tables for all of it.
-  return record_count * kBytesPerRecordCopy +
-         std::min(partition_fraction * kMaxTableOverheadBytes,
-                  record_count * kMaxTableOverheadBytesPerRecord) +
-         static_cast<double>(compute_max_result_count(record_limit) * kBytesPerLoggedResult) +
+  const std::uint64_t table_bytes = compute_table_memory_limit(record_limit, copy_count);
+  // kBytesPerEmptyCard covers these two on a card with few records.
+  const std::uint64_t extra_bytes = std::min(
+      compute_arena_headroom(table_bytes) + copy_count * kIndexBytesPerCopy, table_bytes / 2);
+  return static_cast<double>(table_bytes + extra_bytes +
+                             compute_max_result_count(record_limit) * kBytesPerLoggedResult) +
          static_cast<double>(kMaxHeapReserveSize) / 4;
 }
 

@@ -45,8 +45,7 @@ StepWork TableResizer::run_step(std::uint32_t /*entry_limit*/, TimePoint now) {
   return {};
 }
 
-/// Returns false if it has no work left.
-bool TableResizer::resize_tables() {
+void TableResizer::update_plan() {
   const std::uint32_t copy_count = store_.get_live_copy_count();
   store_.update_table_plan(std::max(copy_count, expected_copy_count_));
   // The copies that this card has yet to give back to a returning one occupy the reserve.
@@ -57,6 +56,27 @@ bool TableResizer::resize_tables() {
   if (has_moved || context.get_entry_count() < base_entry_count_) {
     base_entry_count_ = context.get_entry_count();
   }
+  if (Arena* arena = context.get_arena()) {
+    if (unchanged_partition_count_ >= store_.get_partition_count() && is_under_pressure()) {
+      // Waiting longer would stop new connections and repairs for nothing.
+      min_arena_limit_ = arena->get_used_size() + arena->get_used_size() / 16;
+    }
+    arena->set_size_limit(std::max<std::size_t>(context.get_memory_limit(), min_arena_limit_));
+  }
+}
+
+/// Returns false if it has no work left.
+bool TableResizer::resize_tables() {
+  update_plan();
+  const TableContext& context = store_.get_table_context();
+  if (is_under_pressure()) {
+    const bool has_resized = resize_next_tables() != 0;
+    const bool is_compact = compact_arena();
+    unchanged_partition_count_ =
+        has_resized || !is_compact ? 0 : unchanged_partition_count_ + kPartitionsPerStep;
+    return true;
+  }
+  unchanged_partition_count_ = 0;
   // Backfilled tables have room for this much growth. Until then, the page faults of resizing them
   // would only take time from a loaded machine.
   const bool has_grown = context.get_entry_count() > base_entry_count_ + base_entry_count_ / 8;
@@ -66,22 +86,47 @@ bool TableResizer::resize_tables() {
   if (!context.has_plan()) {
     return false;
   }
-  if (!compact_arena()) {
-    return true;
-  }
-  if (!has_grown || store_.get_resident_headroom() < kMinHeadroomForResizing) {
-    return false;
-  }
+  return !compact_arena() ||
+         (has_grown && context.get_resident_headroom() >= kMinHeadroomForResizing &&
+          resize_next_tables() != 0);
+}
+
+/// Returns the bytes of the tables that it has resized.
+std::size_t TableResizer::resize_next_tables() {
+  const TableContext& context = store_.get_table_context();
+  const bool is_urgent = is_under_pressure();
+  const bool must_shrink = is_urgent || context.exceeds_plan();
   std::size_t byte_count = 0;
+  const auto resize_tables_of = [&](PartitionId id, Partition* partition, bool is_ipv6) {
+    // The plan assumes equally full tables. Their entries alone always fit in the memory limit.
+    const std::uint32_t min_slot_count = is_urgent ? 0 : context.get_planned_slot_count(is_ipv6);
+    const auto resize_table = [&](RecordTable& table) {
+      if (must_shrink ? table.shrink_table(min_slot_count) : table.resize_to_plan()) {
+        byte_count += table.get_slots().size() * get_slot_size(is_ipv6);
+      }
+    };
+    if (is_urgent) {
+      store_.update_retired_tables(id, is_ipv6, resize_table);
+    }
+    // The views are read in sequence, whereas each partition is a cache miss.
+    const TableView& view = store_.get_views()[get_table_index(id, is_ipv6)];
+    if (partition != nullptr &&
+        (must_shrink ? TableContext::is_oversized(view, min_slot_count)
+                     : context.is_below_plan(view, is_ipv6)) &&
+        partition->is_complete()) {
+      store_.update_table(*partition, is_ipv6, resize_table);
+    }
+  };
   for (std::uint32_t count = std::min(kPartitionsPerStep, store_.get_partition_count());
        count != 0 && byte_count < kBytesPerStep; --count) {
-    if (Partition* partition = store_.find_partition(next_partition_)) {
-      byte_count += resize_table(*partition, next_partition_, false);
-      byte_count += resize_table(*partition, next_partition_, true);
+    if (Partition* partition = store_.find_partition(next_partition_);
+        partition != nullptr || is_urgent) {
+      resize_tables_of(next_partition_, partition, false);
+      resize_tables_of(next_partition_, partition, true);
     }
     next_partition_ = (next_partition_ + 1) & (store_.get_partition_count() - 1);
   }
-  return byte_count != 0;
+  return byte_count;
 }
 
 /// Joins the gaps of the arena in the order of their addresses. Returns false if another step must
@@ -99,31 +144,22 @@ bool TableResizer::compact_arena() {
         arena->find_block_after_gap(compaction_address_);
     if (!block) {
       compaction_address_ = nullptr;
-      break;  // Retired copies, which stay in place, may separate the remaining gaps.
+      break;
     }
     std::span<std::byte> moved;
-    if (Partition* partition = store_.find_partition(block->tag / 2)) {
-      store_.update_table(*partition, block->tag % 2 != 0,
-                          [&](RecordTable& table) { moved = table.move_into_gap(block->address); });
+    const auto move_block = [&](RecordTable& table) {
+      moved = moved.empty() ? table.move_into_gap(block->address) : moved;
+    };
+    const PartitionId id = block->tag / 2;
+    const bool is_ipv6 = block->tag % 2 != 0;
+    if (Partition* partition = store_.find_partition(id)) {
+      store_.update_table(*partition, is_ipv6, move_block);
     }
+    store_.update_retired_tables(id, is_ipv6, move_block);
     compaction_address_ = moved.empty() ? block->address : moved.data();
     byte_count += kBlockCost + moved.size() / kMoveCostDivisor;
   }
   return true;
-}
-
-/// Returns the new size of the table in bytes, or 0 if it is unchanged.
-std::size_t TableResizer::resize_table(Partition& partition, PartitionId id, bool is_ipv6) {
-  std::size_t byte_count = 0;
-  // The views are read in sequence, whereas each partition is a cache miss.
-  if (store_.get_table_context().deviates_from_plan(
-          store_.get_views()[get_table_index(id, is_ipv6)], is_ipv6) &&
-      partition.is_complete()) {
-    store_.update_table(partition, is_ipv6, [&](RecordTable& table) {
-      byte_count = table.resize_to_plan() ? table.get_slots().size() * get_slot_size(is_ipv6) : 0;
-    });
-  }
-  return byte_count;
 }
 
 }  // namespace flowring

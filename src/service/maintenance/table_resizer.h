@@ -11,14 +11,18 @@ namespace flowring {
 
 /// Keeps the plan of the TableContext current, and brings the tables to their planned size from a
 /// cursor, before inserts force them to grow. It uses only memory that is already resident, and
-/// moves tables so that the gaps between them can be used again.
+/// moves tables so that the gaps between them can be used again. Under MemoryPressure it only
+/// shrinks and moves tables, which keeps the card within TableContext::get_memory_limit().
 class TableResizer final : public BackgroundTask {
  public:
   TableResizer(PartitionStore& store, double weight) : store_(store), weight_(weight) {}
 
   void handle_member_change(std::span<const Member> members);
 
-  TaskDemand get_demand(TimePoint /*now*/) const override {
+  TaskDemand get_demand(TimePoint now) const override {
+    if (is_under_pressure()) [[unlikely]] {
+      return {now, &cpu_shares::kUrgentReclaiming};
+    }
     return {next_step_time_, is_wasting_memory_ ? &cpu_shares::kReclaiming : &cpu_shares::kResizing,
             store_.get_table_context().has_plan() ? next_step_time_ : TimePoint::max()};
   }
@@ -26,9 +30,13 @@ class TableResizer final : public BackgroundTask {
   StepWork run_step(std::uint32_t entry_limit, TimePoint now) override;
 
  private:
+  bool is_under_pressure() const {
+    return store_.get_table_context().get_memory_pressure() != MemoryPressure::kNone;
+  }
+  void update_plan();
   bool resize_tables();
   bool compact_arena();
-  std::size_t resize_table(Partition& partition, PartitionId id, bool is_ipv6);
+  std::size_t resize_next_tables();
 
   PartitionStore& store_;
   double weight_;
@@ -40,6 +48,10 @@ class TableResizer final : public BackgroundTask {
   /// The lowest entry count since the number of live copies changed.
   std::uint64_t base_entry_count_ = 0;
   PartitionId next_partition_ = 0;
+  /// The consecutive partitions that had no table to shrink under MemoryPressure.
+  std::uint32_t unchanged_partition_count_ = 0;
+  /// Exceeds the memory limit only if the tables could not shrink to it.
+  std::size_t min_arena_limit_ = 0;
   /// Growing tables take new memory although other tables or gaps have enough to spare.
   bool is_wasting_memory_ = false;
   const std::byte* compaction_address_ = nullptr;

@@ -62,6 +62,15 @@ class PartitionStore {
     }
   }
 
+  /// Calls `update(RecordTable&)`, which may resize it, for one table of each retired copy of `id`.
+  template <typename Updater>
+  void update_retired_tables(PartitionId id, bool is_ipv6, Updater&& update) {
+    for (auto retired = retired_copies_.lower_bound({id, 0});
+         retired != retired_copies_.end() && retired->first.first == id; ++retired) {
+      update(retired->second.get_table(is_ipv6));
+    }
+  }
+
   /// Has the ResultChain of every copy.
   ResultLog& get_result_log() { return result_log_; }
 
@@ -189,8 +198,12 @@ class PartitionStore {
       arena_->set_reserve_fraction(fraction);
     }
   }
-  /// See Arena::get_resident_headroom().
-  double get_resident_headroom() const { return context_.get_resident_headroom(); }
+  /// See Arena::get_resident_headroom(). There is none while the TableResizer must first make room.
+  double get_resident_headroom() const {
+    return context_.get_memory_pressure() == MemoryPressure::kCritical
+               ? 0
+               : context_.get_resident_headroom();
+  }
 
  private:
   /// Returns what one entry counts for. Branch-free: the states of writes are unpredictable.

@@ -33,6 +33,8 @@ inline constexpr CpuShare kResizing{20, 5};
 /// Replaces kResizing while tables grow into new memory that others could give up. A card never
 /// returns that memory.
 inline constexpr CpuShare kReclaiming{100, 40};
+/// Replaces both near the memory limit. It outpaces the inserts that make tables grow.
+inline constexpr CpuShare kUrgentReclaiming{300, 75};
 inline constexpr CpuShare kScan{5, 20, 100};
 /// A policy sweep for which a load waits, and one for which nothing does.
 inline constexpr CpuShare kPolicyLoad{5, 5, 33};

@@ -36,28 +36,31 @@ TEST(SizingTest, MemoryCheckAcceptsTheChassisOnlyWhereItFits) {
   }
 }
 
-TEST(SizingTest, memory_check_covers_the_tables_of_every_card_after_a_change_of_the_mix) {
-  // Four cards took 360 bytes per connection when 15% IPv4 connections preceded the IPv6 ones.
-  EXPECT_THROW(
-      check_memory(make_machine(32, 3'600'000'000), {4, 2}, compute_record_limit(10'000'000, 4)),
-      std::runtime_error);
-}
-
-TEST(SizingTest, memory_check_covers_small_cards_after_a_failover) {
-  // Each of the two remaining cards took 165 bytes per record of its limit.
-  const std::uint64_t record_limit = compute_record_limit(2'000'000, 3);
-  EXPECT_THROW(check_memory(make_machine(32, 165 * record_limit - 1), {1, 0}, record_limit),
-               std::runtime_error);
+TEST(SizingTest, memory_check_requires_at_most_200_bytes_per_connection) {
+  for (const std::uint32_t card_count : {3, 4, 16, 48, 1000}) {
+    for (const std::uint64_t capacity : {10'000'000, 500'000'000, 1'000'000'000}) {
+      const std::uint64_t limit = compute_record_limit(capacity, card_count);
+      const auto make_host = [&](std::uint64_t bytes_per_connection, std::uint64_t fixed_bytes) {
+        return make_machine(
+            32, bytes_per_connection * capacity * card_count / (card_count - 1) + fixed_bytes);
+      };
+      EXPECT_NO_THROW(check_memory(make_host(200, card_count * 62'000'000ULL + 420'000'000),
+                                   {card_count, 0}, limit));
+      // Two copies in tables at their memory limit.
+      EXPECT_THROW(check_memory(make_host(191, 0), {card_count, 0}, limit), std::runtime_error);
+    }
+  }
 }
 
 TEST(SizingTest, memory_check_covers_the_measured_cards) {
-  // The largest card after a failover, with device paths and a change from IPv4 to IPv6.
+  // The largest card after a failover, with a change from IPv4 to IPv6.
   for (const auto& [card_count, capacity, card_bytes] :
        {std::tuple<std::uint32_t, std::uint64_t, std::uint64_t>{3, 15'000, 45'000'000},
         {3, 100'000, 90'000'000},
         {3, 300'000, 148'000'000},
         {3, 1'000'000, 278'000'000},
-        {4, 4'000'000, 445'000'000},
+        {3, 2'000'000, 380'000'000},
+        {4, 4'000'000, 393'000'000},
         {8, 2'000'000, 143'000'000}}) {
     EXPECT_THROW(check_memory(make_machine(32, card_count * card_bytes), {card_count, 0},
                               compute_record_limit(capacity, card_count)),
@@ -99,7 +102,7 @@ TEST(SizingTest, tables_of_the_default_capacity_fit_in_a_quarter_of_the_memory) 
     const std::uint64_t capacity =
         card_count * choose_capacity_per_card(make_machine(32, 4'000'000'000), counts);
     // The processes with their heap reserves and result logs, and the spare slots of small tables.
-    const std::uint64_t process_bytes = card_count * std::uint64_t{45'000'000} + 270'000'000;
+    const std::uint64_t process_bytes = card_count * std::uint64_t{62'000'000} + 420'000'000;
     EXPECT_NO_THROW(check_memory(make_machine(32, 1'005'000'000 + process_bytes), counts,
                                  compute_record_limit(capacity, card_count)));
   }

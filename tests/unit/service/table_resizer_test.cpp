@@ -48,9 +48,21 @@ class TableResizerTest : public testing::Test {
     }
   }
 
+  /// Erases the records of one family whose key index is below `end_index`.
+  void erase_records(bool is_ipv6, std::uint32_t end_index) {
+    for (PartitionId id = 0; id < store_.get_live_copy_count(); ++id) {
+      Partition& partition = *store_.find_partition(id);
+      for (Slot& slot : partition.get_table(is_ipv6).get_slots()) {
+        while (!slot.is_empty() && slot.value.max_ack[0] < end_index) {
+          store_.erase_entry(partition, is_ipv6, slot);
+        }
+      }
+    }
+  }
+
   /// Makes the sizes independent of the speed of the arena's threads.
   void wait_for_resident_memory() const {
-    while (store_.get_resident_headroom() < kMinHeadroomForResizing) {
+    while (context_.get_resident_headroom() < kMinHeadroomForResizing) {
       std::this_thread::yield();
     }
   }
@@ -58,7 +70,12 @@ class TableResizerTest : public testing::Test {
   void advance_time(Duration duration) {
     now_ += duration;
     wait_for_resident_memory();
-    if (resizer_.get_demand(now_).due_time <= now_) {
+    if (resizer_.get_demand(now_).due_time <= now_ && now_ >= next_step_time_) {
+      resizer_.run_step(256, now_);
+      next_step_time_ = now_ + step_interval_;
+    }
+    // As new connections and backfills do.
+    for (wait_for_resident_memory(); store_.get_resident_headroom() < kMinHeadroomForCreation;) {
       resizer_.run_step(256, now_);
     }
     wait_for_resident_memory();
@@ -83,6 +100,9 @@ class TableResizerTest : public testing::Test {
   TableResizer resizer_{store_, 1};
   std::uint32_t key_index_ = 0;
   bool has_devices_ = false;
+  /// The time that the resizer waits for the CPU after each step.
+  Duration step_interval_{};
+  TimePoint next_step_time_;
   TimePoint now_;
 };
 
@@ -152,7 +172,77 @@ TEST_F(ArenaResizerTest, change_of_the_mix_takes_at_most_a_quarter_more_memory) 
   RecordProperty("bytes_per_record", static_cast<int>(resident_size / kRecordLimit));
 }
 
-TEST_F(ArenaResizerTest, compaction_keeps_every_record_and_ends_beside_retired_copies) {
+/// The resizer gets almost no time, except while new connections wait for it.
+class MemoryLimitTest : public ArenaResizerTest {
+ protected:
+  MemoryLimitTest() {
+    has_devices_ = true;
+    step_interval_ = std::chrono::milliseconds(20);
+    create_partitions(kSmallCopyCount);
+  }
+
+  template <typename Address>
+  void replace_all_records() {
+    const std::uint32_t start_index = std::exchange(generation_start_index_, key_index_ + 1);
+    constexpr std::uint32_t kStepCount = 20;
+    for (std::uint32_t step = 1; step <= kStepCount; ++step) {
+      erase_records(!kIsIpv6<Address>,
+                    start_index + (generation_start_index_ - start_index) / kStepCount * step);
+      add_records<Address>(kRecordLimit - context_.get_entry_count());
+    }
+  }
+
+  void expect_memory_within_limit(std::uint64_t record_count = kRecordLimit) const {
+    EXPECT_LE(context_.get_arena()->get_used_size(),
+              84 * record_count + 1800 * store_.get_live_copy_count());
+  }
+
+  std::uint32_t generation_start_index_ = 0;
+};
+
+TEST_F(MemoryLimitTest, holds_when_ipv6_follows_ipv4) {
+  add_records<Ipv4Address>(kRecordLimit / 10);
+  finish_resizing();
+  add_records<Ipv6Address>(kRecordLimit * 9 / 10);
+  expect_memory_within_limit();
+}
+
+TEST_F(MemoryLimitTest, holds_when_a_full_table_changes_its_family) {
+  add_records<Ipv4Address>(kRecordLimit);
+  replace_all_records<Ipv6Address>();
+  replace_all_records<Ipv4Address>();
+  expect_memory_within_limit();
+}
+
+TEST_F(MemoryLimitTest, holds_when_a_card_with_planned_tables_takes_over_partitions) {
+  add_records<Ipv6Address>(kRecordLimit / 2);
+  create_partitions(2 * kSmallCopyCount);
+  add_records<Ipv6Address>(kRecordLimit / 2);
+  expect_memory_within_limit();
+}
+
+TEST_F(MemoryLimitTest, holds_beside_retired_copies_of_the_planned_size) {
+  add_records<Ipv6Address>(kRecordLimit / 4);
+  for (PartitionId id = 0; id < kSmallCopyCount; ++id) {
+    store_.remove_partition(*store_.find_partition(id), /*is_retired=*/true);
+  }
+  create_partitions(kSmallCopyCount);
+  add_records<Ipv6Address>(kRecordLimit / 2);
+  expect_memory_within_limit();
+}
+
+TEST_F(MemoryLimitTest, follows_the_records_beyond_the_record_limit) {
+  add_records<Ipv6Address>(kRecordLimit * 3 / 2);
+  expect_memory_within_limit(kRecordLimit * 3 / 2);
+}
+
+TEST_F(MemoryLimitTest, new_connections_continue_if_no_table_can_shrink) {
+  const std::pmr::vector<std::byte> block(100 * kRecordLimit, &context_.get_memory());
+  add_records<Ipv6Address>(kRecordLimit / 10);
+  EXPECT_GE(store_.get_resident_headroom(), kMinHeadroomForCreation);
+}
+
+TEST_F(ArenaResizerTest, compaction_keeps_every_record_of_live_and_retired_copies) {
   has_devices_ = true;
   create_partitions(kSmallCopyCount);
   add_records<Ipv4Address>(kRecordLimit / 10);
