@@ -25,6 +25,8 @@ struct EarlierAttempts {
   /// Without a `verdict`: the flow's first write by a later packet of the same ingress, if there is
   /// one. It is followed by the writes of other ingresses that directly precede it, newest first.
   std::vector<WriteResult> later_writes;
+  /// Set by the caller, once assign_earlier_verdict() has chosen one of `later_writes`.
+  std::optional<Verdict> assigned_verdict;
 };
 
 /// Finds re-sent packets in a ResultLog. It indexes a partition's recent results by flow when that

@@ -66,6 +66,8 @@ MUTATIONS = {
     "previous_record": Edit(
         "conntrack/resent_packet.h", "if (!verdict && !attempts.later_writes.empty())",
         "if (false)"),
+    "next_write_after_a_gap": Edit(
+        "conntrack/resent_packet.h", "verdict && *verdict != decision.verdict", "false"),
     "resent_steady_packet": Edit(
         "service/datapath/batch_processor.cpp", "& ~FlowKey<Ipv4Address>::kReversedFlag) == 0",
         "& FlowKey<Ipv4Address>::kKindMask) == 0"),

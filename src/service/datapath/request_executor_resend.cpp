@@ -47,15 +47,12 @@ template <typename Address>
   if (ambiguous_.get_request_count() != 0 && release_ambiguous_requests(staged, now)) {
     return kDeferredReply;
   }
-  EarlierAttempts attempts;
-  attempts.verdict = origin.earlier_verdict;
-  if (!attempts.verdict) {
-    attempts = find_attempts(*staged.partition, request.id, origin, now);
-  }
+  EarlierAttempts attempts = find_attempts(*staged.partition, request.id, origin, now);
+  attempts.assigned_verdict = origin.earlier_verdict;
   const std::uint32_t now_ms = to_tick_ms(now);
   // After a refusal the packet may not have run, and then has no position before its next write.
   if (const std::span<const WriteResult> writes = attempts.later_writes;
-      !writes.empty() && writes.front().follows_refusal == 0 &&
+      !attempts.assigned_verdict && !writes.empty() && writes.front().follows_refusal == 0 &&
       can_decide_again(request, attempts, staged.slot->value, staged.decision, now_ms)) {
     const std::uint32_t group = get_write_group(request.id, writes.front().packet_number);
     if (writes.size() > 1 || ambiguous_.has_group(group)) {

@@ -166,6 +166,20 @@ TEST_F(WriteResultTest, final_ack_whose_result_is_gone_is_not_dropped_after_a_de
   EXPECT_EQ(resend_packet(), kTimeout);
 }
 
+// Seed 112009905. The present record accepts the ACK, but that of its next write would drop it.
+TEST_F(WriteResultTest, last_ack_whose_result_is_gone_is_not_dropped_before_its_next_write) {
+  open_connection();
+  ASSERT_EQ(decide_packet(kFin), kAcceptEstablished);
+  ASSERT_EQ(decide_packet({PacketKind::kTcpFin, true}), kAcceptEstablished);
+  cut_data(interface_, client_);
+  operation_ = submit_packet(kData);
+  overflow_result_log(a_);
+  ASSERT_EQ(decide_packet(kSyn, kSecondIngress), kAcceptNew);
+  submit_packet(kSynAck);
+  submit_packet(kData);
+  EXPECT_EQ(wait_for_verdict(operation_), kTimeout);
+}
+
 TEST_F(WriteResultTest, packet_that_reached_no_card_survives_a_long_polling_gap) {
   open_connection();
   cut_data(client_, interface_);
