@@ -77,7 +77,7 @@ A cheaper filter in the client would be as inexact as the sequencer.
 The simulator checks the order of verdicts, and 40% of its seeds send longer bursts on one ingress per client. Two of 40,000 seeds then gave a saved packet `timeout` under a single failure, both through the refusal bit.
 
 - In one, an interface card had failed over 200 ms earlier. It counted the packets of the closed session as refused, although no later packet of theirs can run. It no longer does.
-- In the other, as in one seed of the prototype, the table was full. That is the price of the bit. The checker now permits such a timeout if the ingress has a later packet of the flow that may write, and it saw a refusal on the wire since the submission, or shortly before if another ingress may have written meanwhile.
+- In the other, as in one seed of the prototype, the table was full. That is the price of the bit. The checker ([since narrowed](permitted-timeouts-in-the-simulator.md)) permitted such a timeout if the ingress had a later packet of the flow that may write, and it saw a refusal on the wire since the submission, or shortly before if another ingress may have written meanwhile.
 
 Under a flood the bit is always set. A failover then times out a read whose record another ingress closed or replaced just before the next write. A bit for each flow would avoid that, but costs a cache miss for each write, and a flood would fill its table.
 

@@ -43,6 +43,7 @@ void LogMonitor::load_policy(std::uint16_t denied_port) {
   cluster_.submit_command(make_load_command(denied_port), [this](const AdminResult& result) {
     check_load_result(result);
     is_loading_policy_ = false;
+    policy_loads_.set_condition(false, environment_.get_time());
     update_policy_timelines(true);
   });
 }
@@ -77,6 +78,10 @@ void LogMonitor::handle_entry(const StateChange& change) {
   }
   if (change.has_policy_change) {
     update_policy_timelines(false);
+  }
+  const RingVersion policy_version = state.get_active_policy().version;
+  if (std::exchange(policy_version_, policy_version) != policy_version && is_loading_policy_) {
+    policy_loads_.set_condition(true, environment_.get_time());
   }
   for (const PartitionRange range : change.partitions) {
     for (PartitionId id = range.begin; id < range.end; ++id) {

@@ -21,6 +21,8 @@ class LogMonitor {
 
   const PartitionTimeline& get_partition_timeline(PartitionId id) const { return timelines_[id]; }
   const PolicyTimeline& get_policy_timeline(std::uint16_t port) { return policy_timelines_[port]; }
+  /// Each lasts from the activation by load_policy() until that command completes.
+  const Periods& get_policy_loads() const { return policy_loads_; }
 
  private:
   void handle_entry(const StateChange& change);
@@ -36,6 +38,8 @@ class LogMonitor {
   std::vector<Assignment> assignments_;
   std::vector<PartitionTimeline> timelines_;
   std::map<std::uint16_t, PolicyTimeline> policy_timelines_;
+  Periods policy_loads_;
+  RingVersion policy_version_ = 0;
   NodeId leader_ = kNoNode;
   bool is_loading_policy_ = false;
 };

@@ -55,9 +55,11 @@ Clients::Clients(Cluster& cluster)
         cluster, kFirstClientPort + index, seed_addresses,
         [this](const PacketResult& result) { record_result(result.packet_id, result.verdict); }));
   }
-  cluster.network.observe_message = [this](ByteSpan message) {
+  cluster.network.observe_message = [this](const Process& sender, const Process& receiver,
+                                           ByteSpan message) {
     find_resent_packets(message);
-    refusal_monitor.observe_message(message, environment_.get_time());
+    refusal_monitor.observe_message(sender.address.port, receiver.address.port, message,
+                                    environment_.get_time());
   };
 }
 
@@ -98,9 +100,9 @@ std::variant<Ipv4Descriptor, Ipv6Descriptor> Clients::make_descriptor(const Flow
 Flow& Clients::add_flow(Flow flow) {
   FLOWRING_CHECK(flows_.size() < kUnrecordedZone);
   flow.index = static_cast<std::uint16_t>(flows_.size());
-  flow.partition =
-      get_partition(visit_request(flow, [](const auto& request) { return request.id.get_hash(); }),
-                    partition_count_);
+  const FlowId id = visit_request(flow, [](const auto& request) { return request.id; });
+  flow.partition = get_partition(id.get_hash(), partition_count_);
+  refusal_monitor.add_flow(id, flow.index);
   return flows_.emplace_back(std::move(flow));
 }
 

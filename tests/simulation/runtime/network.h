@@ -95,7 +95,8 @@ class Network {
   Environment& environment;
   NetworkConfig config;
   /// Sees each message when it is queued.
-  std::function<void(ByteSpan)> observe_message = [](ByteSpan) {};
+  std::function<void(const Process& sender, const Process& receiver, ByteSpan)> observe_message =
+      [](const Process&, const Process&, ByteSpan) {};
 
  private:
   bool is_cut(const Process& sender, const Process& receiver, Channel channel) const;

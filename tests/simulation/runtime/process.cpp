@@ -147,7 +147,7 @@ bool Process::send_message(NodeId peer, Channel channel, std::initializer_list<B
       stream.receiver->address.host != address.host ? output_.back().bytes.size() : 0;
   stream.unread_byte_count += output_.back().bytes.size();
   charge_cpu_time(cpu_costs.compute_output_cost(output_.back().bytes));
-  network_.observe_message(output_.back().bytes);
+  network_.observe_message(*this, *stream.receiver, output_.back().bytes);
   return true;
 }
 
