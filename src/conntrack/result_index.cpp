@@ -1,5 +1,7 @@
 #include "conntrack/result_index.h"
 
+#include <algorithm>
+
 namespace flowring {
 namespace {
 
@@ -65,6 +67,34 @@ EarlierAttempts ResultIndex::find_attempts(const ResultChain& chain, const Query
   return attempts;
 }
 
+bool ResultIndex::has_concurrent_reset(PartitionId partition,
+                                       const Acknowledgement& acknowledgement,
+                                       std::uint64_t packet_number, std::uint32_t max_age_ms,
+                                       std::uint32_t now_ms) const {
+  const auto index = indexes_.find(partition);
+  if (index == indexes_.end()) {
+    return false;
+  }
+  const auto found = index->second.resets.find(acknowledgement);
+  return found != index->second.resets.end() &&
+         std::ranges::any_of(found->second, [&](const LoggedResult* reset) {
+           return !have_same_ingress(reset->result.packet_number, packet_number) &&
+                  now_ms - reset->time_ms <= max_age_ms;
+         });
+}
+
+void ResultIndex::PartitionIndex::add_reset(const LoggedResult& logged) {
+  const WriteResult& result = logged.result;
+  for (const bool is_reversed : {false, true}) {
+    const std::uint32_t number = result.previous_max_ack[static_cast<std::size_t>(is_reversed)];
+    std::vector<const LoggedResult*>& last_resets = resets[{logged.flow_tag, is_reversed, number}];
+    std::erase_if(last_resets, [&](const LoggedResult* reset) {
+      return have_same_ingress(reset->result.packet_number, result.packet_number);
+    });
+    last_resets.push_back(&logged);
+  }
+}
+
 /// The result has the results of the last `max_age_ms`.
 const ResultIndex::PartitionIndex& ResultIndex::update_index(const ResultChain& chain,
                                                              PartitionId partition,
@@ -95,6 +125,9 @@ const ResultIndex::PartitionIndex& ResultIndex::update_index(const ResultChain& 
         &index.nodes
              .try_emplace({logged.flow_tag, logged.result.packet_number}, Node{logged, last_node})
              .first->second;
+    if (logged.result.is_reset != 0) {
+      index.add_reset(last_node->logged);
+    }
   }
   index.chain.position = chain.position;
   return index;

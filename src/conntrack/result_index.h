@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <tuple>
 #include <utility>
 #include <vector>
 
@@ -44,11 +45,20 @@ class ResultIndex {
     std::uint32_t wait_ms;
   };
 
+  /// A flow tag, a value of Request::is_reversed(), and a TCP acknowledgement number.
+  using Acknowledgement = std::tuple<std::uint32_t, bool, std::uint32_t>;
+
   /// `log` must outlive the index.
   explicit ResultIndex(const ResultLog& log) : log_(log) {}
 
   /// `chain` is that of the live copy of `query.partition`.
   EarlierAttempts find_attempts(const ResultChain& chain, const Query& query, std::uint32_t now_ms);
+
+  /// Returns true if, within `max_age_ms`, an RST of another ingress than that of `packet_number`
+  /// found `acknowledgement` in its record. Call find_attempts() for that packet first.
+  bool has_concurrent_reset(PartitionId partition, const Acknowledgement& acknowledgement,
+                            std::uint64_t packet_number, std::uint32_t max_age_ms,
+                            std::uint32_t now_ms) const;
 
   /// Frees a bounded number of the indexes that have outlasted a failover.
   void discard_old_indexes(std::uint32_t now_ms) {
@@ -66,10 +76,14 @@ class ResultIndex {
   };
 
   struct PartitionIndex {
+    void add_reset(const LoggedResult& logged);
+
     /// By flow tag and packet number.
     std::map<std::pair<std::uint32_t, std::uint64_t>, Node> nodes;
     /// By flow tag.
     boost::unordered_flat_map<std::uint32_t, const Node*> last_nodes;
+    /// The last RST of each ingress that found the number. They point into `nodes`.
+    std::map<Acknowledgement, std::vector<const LoggedResult*>> resets;
     /// The indexed part of the chain. Its gap starts with what the index omits.
     ResultChain chain;
     /// The index omits no result since this time that the log had.

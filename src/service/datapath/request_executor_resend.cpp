@@ -62,6 +62,15 @@ template <typename Address>
   }
   revise_decision(request, origin.device_path_id, attempts, staged.slot->value, policy_.get_rules(),
                   now_ms, staged.decision);
+  // The first attempt may have supplied the number that verified the RST of another ingress.
+  if (!attempts.verdict &&
+      contradicts_acknowledgement(request, staged.slot->value, staged.decision) &&
+      result_index_.has_concurrent_reset(
+          staged.partition->get_id(),
+          {get_flow_tag(request.id), request.is_reversed(), request.sequence}, origin.packet_number,
+          attempts.max_age_ms, now_ms)) {
+    staged.decision = {{}, kNoRule, kIndeterminateVerdict, RecordChange::kNone};
+  }
   return std::nullopt;
 }
 

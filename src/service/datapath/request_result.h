@@ -38,6 +38,7 @@ WriteResult RequestExecutor::make_result(const StagedRequest<Address>& staged,
   WriteResult result =
       make_write_result(staged.origin.packet_number, staged.slot->value, get_record_path_id(staged),
                         staged.decision, policy_.get_rules());
+  result.is_reset = depends_on_local_state(staged.request) ? 1 : 0;
   result.follows_refusal =
       replies_.get_refusals().has_refusal_within(state_.get_settings().max_hold, now) ? 1 : 0;
   return result;

@@ -92,6 +92,60 @@ TEST_F(ResentReadTest, packets_without_a_record_keep_their_verdicts_through_a_po
   EXPECT_EQ(wait_for_second_attempts(first), (std::vector{kDropUnknown, kDropUnknown, kAcceptNew}));
 }
 
+/// The server's ACK has advanced its number without a write, and has lost its verdict.
+class ResentAcknowledgementTest : public ResentReadTest {
+ protected:
+  void SetUp() override {
+    open_connection();
+    ASSERT_EQ(decide_packet({PacketKind::kData, false, kAckNumbers[1]}), kAcceptEstablished);
+    lose_verdicts();
+    acknowledgement_ = submit_packet({PacketKind::kData, true, kAckNumbers[1]});
+  }
+
+  /// The SYN is `new` only if the RST was exact, which takes the ACK's number.
+  void reopen_from_other_ingress() {
+    ASSERT_EQ(decide_packet(kExactReset, kSecondIngress), kAcceptEstablished);
+    ASSERT_EQ(decide_packet(kSyn, kSecondIngress), kAcceptNew);
+  }
+
+  static constexpr Packet kExactReset{PacketKind::kTcpRst, false, kAckNumbers[1]};
+  std::uint32_t acknowledgement_ = 0;
+};
+
+// Seed 112001471.
+TEST_F(ResentAcknowledgementTest, it_is_not_dropped_after_its_number_has_verified_a_reset) {
+  reopen_from_other_ingress();
+  ASSERT_EQ(decide_packet(kDelete, kSecondIngress), kAcceptEstablished);
+  EXPECT_EQ(wait_for_second_attempts(acknowledgement_), std::vector{kTimeout});
+}
+
+TEST_F(ResentAcknowledgementTest, it_is_not_dropped_on_the_record_of_its_next_write_either) {
+  reopen_from_other_ingress();
+  ASSERT_EQ(decide_packet(kDelete, kSecondIngress), kAcceptEstablished);
+  submit_packet(kSyn);
+  EXPECT_EQ(wait_for_second_attempts(acknowledgement_), (std::vector{kTimeout, kAcceptNew}));
+}
+
+TEST_F(ResentAcknowledgementTest, it_does_not_also_act_on_the_next_connection) {
+  reopen_from_other_ingress();
+  EXPECT_EQ(wait_for_second_attempts(acknowledgement_), std::vector{kTimeout});
+  EXPECT_EQ(decide_packet(kSyn, kSecondIngress), kAcceptNew);  // It has seen no reply.
+}
+
+TEST_F(ResentAcknowledgementTest, it_passes_the_connection_that_the_reset_has_closed) {
+  ASSERT_EQ(decide_packet(kExactReset, kSecondIngress), kAcceptEstablished);
+  EXPECT_EQ(wait_for_second_attempts(acknowledgement_), std::vector{kAcceptEstablished});
+}
+
+TEST_F(ResentAcknowledgementTest, it_is_dropped_if_the_reset_found_a_later_number) {
+  ASSERT_EQ(decide_packet({PacketKind::kData, true, kAckNumbers[2]}, kSecondIngress),
+            kAcceptEstablished);
+  ASSERT_EQ(decide_packet({PacketKind::kTcpRst, false, kAckNumbers[2]}, kSecondIngress),
+            kAcceptEstablished);
+  ASSERT_EQ(decide_packet(kDelete, kSecondIngress), kAcceptEstablished);
+  EXPECT_EQ(wait_for_second_attempts(acknowledgement_), std::vector{kDropUnknown});
+}
+
 class VerdictOrderTest : public Scenario {
  protected:
   /// Returns another flow of the partition. If `shares_low_bits`, the owner cannot tell the numbers
