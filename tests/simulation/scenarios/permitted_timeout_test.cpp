@@ -58,5 +58,12 @@ TEST_F(PermittedTimeoutTest, policy_load_counts_only_before_a_next_write) {
   EXPECT_FALSE(is_permitted({concurrent_write_, next_write_}));
 }
 
+TEST_F(PermittedTimeoutTest, reset_counts_only_from_another_ingress_and_if_the_record_may_be_gone) {
+  const Operation reset{kReset, kSecondIngress, {}};
+  EXPECT_TRUE(is_permitted({reset, concurrent_write_}));
+  EXPECT_FALSE(is_permitted({reset, next_write_}));
+  EXPECT_FALSE(is_permitted({{kReset, kFirstIngress, {}}, concurrent_write_}));
+}
+
 }  // namespace
 }  // namespace flowring::simulation
