@@ -15,8 +15,8 @@ from cluster import Cluster, is_process_running, wait_until
 from test_host_restarts import (
     count_connections, create_connections, start_without_total_card_count, wait_until_rejoined)
 from unit_hosts import (
-    UnitDeployment, finish_commands, list_identities, start_units, wait_for_background_reason,
-    wait_for_reason)
+    UnitDeployment, finish_commands, list_identities, start_units, uses_etcd,
+    wait_for_background_reason, wait_for_reason)
 
 
 @pytest.fixture(params=["sqlite"])
@@ -78,7 +78,9 @@ def test_hosts_start_one_after_another_after_a_full_stop(deployment):
         assert command.returncode == 0, errors
         assert "`join`" in errors or "`flowring join`" in errors
         assert output.startswith("waiting to start 2 service cards") and "connections" not in output
-    assert "cards of host3 may still hold connections" in first_host.run_failing("status")
+    reason = ("Start both other controller hosts" if uses_etcd(first_host)
+              else "cards of host3 may still hold connections")
+    assert reason in first_host.run_failing("status")
     start_units([third_host])
     wait_until(lambda: list_identities(first_host) == identities)
     wait_until(lambda: not any("starter" in host.get_pids() for host in deployment.hosts))
@@ -407,7 +409,12 @@ def test_returning_peer_keeps_its_controller_id_in_a_new_start(deployment, fault
         first_host.run("down", "--no-wait")
         second_host.run("down", "--no-wait")
         first_host.service_card_count += 2  # In a new cluster, that would shift the ids.
-        start_units([first_host, second_host])
+        commands = [first_host.start_unit(), second_host.start_unit()]
+        for command in commands:
+            wait_for_reason(command, "--without-peer")
+        second_host.run("restart", "--without-peer", third_host.ip_address)
+        finish_commands(commands)
+        wait_until(lambda: not any("starter" in host.get_pids() for host in deployment.hosts))
     if fault == "power_loss":
         third_host.run("restart", "--crashed")
 

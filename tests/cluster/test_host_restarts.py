@@ -8,7 +8,8 @@ import pytest
 
 from cluster import finish_traffic, wait_until
 from fault_scenario import STORES
-from unit_hosts import UnitDeployment, finish_commands, list_identities, start_units
+from unit_hosts import (
+    UnitDeployment, finish_commands, list_identities, start_units, uses_etcd, wait_for_reason)
 
 
 @pytest.fixture(params=STORES)
@@ -159,9 +160,13 @@ def test_cluster_starts_without_a_host_that_is_removed_by_force(deployment):
     with deployment.isolate_host(lost_host):
         commands = [first_host.start_unit("--set=unconfirmed_quota_percent=21"),
                     returning_host.start_unit()]
-        wait_until(lambda: "may still hold connections" in first_host.read_logs("controller")
-                   and (first_host.directory / "client.toml").exists())
-        first_host.run("card", "remove", "--force", "--host", lost_host.name)
+        if uses_etcd(first_host):
+            wait_for_reason(commands[0], "--without-peer")
+            first_host.run("restart", "--without-peer", lost_host.ip_address)
+        else:
+            wait_until(lambda: "may still hold connections" in first_host.read_logs("controller")
+                       and (first_host.directory / "client.toml").exists())
+            first_host.run("card", "remove", "--force", "--host", lost_host.name)
         finish_commands(commands)
         assert first_host.run_json("settings", "show")["unconfirmed_quota_percent"] == 21
         assert len(first_host.wait_until_balanced()["service_cards"]) == 4

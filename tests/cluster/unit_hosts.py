@@ -85,6 +85,10 @@ def wait_for_background_reason(host, text):
     wait_until(lambda: text in host.read_logs("starter"))
 
 
+def uses_etcd(host):
+    return any(host.directory.glob("etcd-*"))
+
+
 def list_identities(host):
     return {(member["id"], member["role"], member["host"], member["state"])
             for member in host.get_members()}
