@@ -1,5 +1,7 @@
 # A restored etcd member voted
 
+Superseded in part by [etcd-start-order.md](etcd-start-order.md).
+
 ## Problem
 
 An independent test stopped host1, loaded a policy through host2 and host3, stopped those, and gave host2 an earlier copy of its directory. Every start succeeded, and the earlier policy served.

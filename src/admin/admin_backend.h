@@ -37,6 +37,8 @@ class AdminBackend {
 
   virtual void record_exit_statement(ExitStatement statement) = 0;
   virtual const BootstrapFiles& get_bootstrap_files() const = 0;
+  /// Returns the content of kEtcdWaitFileName, or "".
+  virtual std::string read_etcd_wait_record() const = 0;
 
   BridgeRegistry& get_bridges() { return bridges_; }
   /// Held from before a policy command is parsed until it ends, so they run in order of arrival.

@@ -226,6 +226,14 @@ json get_bootstrap_files(AdminBackend& backend, const HttpRequest& /*request*/) 
   return content;
 }
 
+json get_etcd_wait(AdminBackend& backend, const HttpRequest& request) {
+  json reply = {{"has_log", get_leadership(backend, request).at("cluster_id") != ""}};
+  if (const std::string record = backend.read_etcd_wait_record(); !record.empty()) {
+    reply["record"] = json::parse(record);
+  }
+  return reply;
+}
+
 }  // namespace
 
 Duration get_timeout(const HttpRequest& request) {
@@ -296,6 +304,7 @@ void add_admin_routes(HttpRoutes& routes, AdminBackend& backend) {
   routes["GET /v1/members"] = make_handler(get_members);
   routes["GET /v1/membership"] = make_handler(get_membership);
   routes["GET /v1/bootstrap"] = make_handler(get_bootstrap_files);
+  routes["GET /v1/etcd-wait"] = make_handler(get_etcd_wait);
   routes["GET /v1/policy"] = make_handler(get_policy);
   routes["POST /v1/policy"] = make_handler(load_policy);
   routes["POST /v1/policy/elements/add"] = make_handler(add_set_elements);

@@ -238,9 +238,19 @@ void register_restart_command(CLI::App& app, GlobalOptions& options) {
   const CLI::Option* is_rolling =
       command.add_flag("--rolling")->description("All, one at a time, while the cluster serves");
   command.add_flag("--crashed")->description("Only those that are not running");
+  const CLI::Option* lost_peer =
+      command.add_option("--without-peer")
+          ->description("Continue a start that waits for this lost controller host")
+          ->type_name("ADDRESS");
   command.require_option(1);
-  command.callback([is_rolling, &options] {
+  command.callback([is_rolling, lost_peer, &options] {
     const ClusterDirectory directory(options.directory);
+    if (*lost_peer) {
+      const auto address = lost_peer->as<std::string>();
+      fmt::print("the start continues without {}; removed {} cards\n", address,
+                 restart_without_peer(directory, address));
+      return;
+    }
     fmt::print("restarted {} processes\n",
                *is_rolling ? restart_host(directory) : restart_crashed_processes(directory));
   });

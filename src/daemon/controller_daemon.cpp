@@ -100,6 +100,13 @@ class ControllerDaemon final : public AdminBackend, private Controller::Listener
 
   const BootstrapFiles& get_bootstrap_files() const override { return bootstrap_files_; }
 
+  std::string read_etcd_wait_record() const override {
+    const std::filesystem::path data_directory = config_.controller.data_directory;
+    std::string line;
+    std::getline(std::ifstream(data_directory / kEtcdWaitFileName), line);
+    return line;
+  }
+
  private:
   ControllerConfig make_controller_config() {
     const ControllerOptions& options = config_.controller;

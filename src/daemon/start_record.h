@@ -12,6 +12,9 @@ namespace flowring {
 /// Has the last `start_generation` with which a controller has seen the cluster run.
 inline constexpr const char* kStartRecordFileName = "started-generation";
 
+/// Exists while the launcher keeps this host's etcd member stopped. See cli/launcher/etcd_start.h.
+inline constexpr const char* kEtcdWaitFileName = "processes/etcd-wait.json";
+
 inline bool has_start_record(const std::filesystem::path& data_directory,
                              std::uint64_t generation) {
   const std::filesystem::path path = data_directory / kStartRecordFileName;

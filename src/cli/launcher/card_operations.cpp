@@ -10,6 +10,7 @@
 #include "base/text_file.h"
 #include "cli/launcher/cluster_init.h"
 #include "cli/launcher/etcd.h"
+#include "cli/launcher/etcd_start.h"
 #include "cli/launcher/host_drain.h"
 #include "cli/launcher/host_join.h"
 #include "cli/launcher/host_rejoin.h"
@@ -446,13 +447,19 @@ std::size_t restart_crashed_processes(const ClusterDirectory& directory) {
   FileDescriptor suspension = directory.suspend_card_restarts();
   // Nothing waits for one process alone: it may need the others for a quorum.
   std::vector<std::string> auxiliary_names = list_auxiliary_process_names(state);
-  if (const auto index = find_excluded_etcd_member(directory, state);
-      index && directory.has_pending_start()) {
-    std::erase(auxiliary_names, get_etcd_process_name(*index));  // The starter replaces it.
+  if (const FileDescriptor lock = directory.acquire_lock(); state.uses_etcd) {
+    defer_crashed_etcd_member(directory, state);
+    if (const auto index = find_waiting_etcd_member(directory, state)) {
+      std::erase(auxiliary_names, get_etcd_process_name(*index));
+    }
   }
   for (const std::string& name : auxiliary_names) restart_if_crashed(name);
   for (const DaemonConfig& daemon : directory.load_daemon_configs()) {
     if (daemon.role == MemberRole::kController) restart_if_crashed(get_process_name(daemon));
+  }
+  if (const FileDescriptor lock = directory.acquire_lock();
+      find_waiting_etcd_member(directory, state)) {
+    start_background_processes(directory, state);  // The starter outlasts this command.
   }
   StartWatcher watcher(directory, state);
   json membership;
@@ -483,6 +490,29 @@ std::size_t restart_crashed_processes(const ClusterDirectory& directory) {
   wait_until_etcd_is_healthy(directory, state, launch);
   launch.wait_until_serving(client);
   return restarted_count;
+}
+
+std::size_t restart_without_peer(const ClusterDirectory& directory, const std::string& address) {
+  std::ignore = directory.connect();  // Throws if this host is down.
+  const HostState state = load_compatible_host_state(directory);
+  const std::string ip_address = resolve_ip_address(address);
+  start_etcd_without_peer(directory, state, ip_address);
+  StartWatcher watcher(directory, state);
+  Launch launch(directory, state);
+  launch.commit();
+  launch.wait_until("the first controller has the cluster log", [&] {
+    watcher.update_report();
+    return !watcher.get_report().cluster_id.empty();
+  });
+  CardSelection selection;
+  for (const json& member : watcher.connect().call_any_controller("/v1/members")) {
+    // No start waits for a card that was failed over.
+    if (member.at("ip_address") == ip_address && member.at("role") != "controller" &&
+        !member.at("dead").get<bool>()) {
+      selection.host = member.at("host");
+    }
+  }
+  return selection.host.empty() ? 0 : remove_cards(directory, selection, true).at("ids").size();
 }
 
 std::size_t restart_host(const ClusterDirectory& directory) {

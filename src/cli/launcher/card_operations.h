@@ -39,6 +39,10 @@ nlohmann::json restart_card(const ClusterDirectory& directory, CardId id);
 /// Starts all processes of this host that are not running, together, and returns their number.
 std::size_t restart_crashed_processes(const ClusterDirectory& directory);
 
+/// Continues a waiting start without the controller host at `address`. Removes its cards by force
+/// unless they were failed over, and returns their number.
+std::size_t restart_without_peer(const ClusterDirectory& directory, const std::string& address);
+
 /// Replaces every process of this host, one at a time, and returns their number.
 std::size_t restart_host(const ClusterDirectory& directory);
 

@@ -216,6 +216,11 @@ bool ClusterDirectory::is_process_running(const std::string& process_name) const
   return is_running(read_pid_file(get_pid_path(process_name)));
 }
 
+std::size_t ClusterDirectory::count_running_processes() const {
+  return std::ranges::count_if(list_process_names(),
+                               [&](const std::string& name) { return is_process_running(name); });
+}
+
 void ClusterDirectory::remove_processes(const std::vector<std::string>& process_names) const {
   std::vector<ProcessHandle> processes;
   processes.reserve(process_names.size());

@@ -66,6 +66,7 @@ class ClusterDirectory {
   /// Returns the sorted names of the processes that were started and not stopped, running or not.
   std::vector<std::string> list_process_names() const;
   bool is_process_running(const std::string& process_name) const;
+  std::size_t count_running_processes() const;
   /// Stops the processes, and deletes their pid and configuration files.
   void remove_processes(const std::vector<std::string>& process_names) const;
 

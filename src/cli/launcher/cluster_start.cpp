@@ -6,7 +6,7 @@
 
 #include "cli/launcher/cluster_init.h"
 #include "cli/launcher/etcd.h"
-#include "cli/launcher/host_rejoin.h"
+#include "cli/launcher/etcd_start.h"
 #include "cli/launcher/start_summary.h"
 #include "daemon/start_record.h"
 

@@ -70,9 +70,13 @@ std::vector<std::size_t> list_local_etcd_members(const HostState& state) {
   return indexes;
 }
 
+std::filesystem::path get_etcd_wal_path(const ClusterDirectory& directory,
+                                        std::size_t member_index) {
+  return directory.get_path() / get_etcd_process_name(member_index) / "member" / "wal";
+}
+
 bool has_etcd_data(const ClusterDirectory& directory, std::size_t member_index) {
-  return std::filesystem::exists(directory.get_path() / get_etcd_process_name(member_index) /
-                                 "member" / "wal");
+  return std::filesystem::exists(get_etcd_wal_path(directory, member_index));
 }
 
 bool is_etcd_data_copy(const ClusterDirectory& directory, std::size_t member_index) {
@@ -94,18 +98,13 @@ std::vector<std::string> make_etcd_arguments(const ClusterDirectory& directory,
     peers.push_back(get_etcd_process_name(peers.size()) + "=" + format_peer_url(peer));
   }
   std::vector<std::string> arguments = {
-      "etcd",
-      "--name=" + name,
-      "--data-dir=" + (directory.get_path() / name).string(),
+      "etcd", "--name=" + name, "--data-dir=" + (directory.get_path() / name).string(),
       "--listen-client-urls=" + format_etcd_client_url(member),
       "--advertise-client-urls=" + format_etcd_client_url(member),
       "--listen-peer-urls=" + format_peer_url(member),
       "--initial-advertise-peer-urls=" + format_peer_url(member),
-      fmt::format("--initial-cluster={}", fmt::join(peers, ",")),
-      "--pre-vote",
-      "--heartbeat-interval=50",
-      "--election-timeout=500",
-      "--logger=zap",
+      fmt::format("--initial-cluster={}", fmt::join(peers, ",")), "--pre-vote",
+      "--heartbeat-interval=50", "--election-timeout=500",
       "--log-level=error"};  // At "warn", etcd 3.4 logs every gateway request over TLS.
   const TlsFiles files = directory.get_tls_files();
   for (const std::string prefix : {"--", "--peer-"}) {

@@ -16,6 +16,9 @@ std::string get_etcd_process_name(std::size_t member_index);
 /// Returns the indexes of the members of `state.etcd_members` that run on this host.
 std::vector<std::size_t> list_local_etcd_members(const HostState& state);
 
+std::filesystem::path get_etcd_wal_path(const ClusterDirectory& directory,
+                                        std::size_t member_index);
+
 /// Returns whether the member has a Raft log, with which it starts as the member that it was.
 bool has_etcd_data(const ClusterDirectory& directory, std::size_t member_index);
 

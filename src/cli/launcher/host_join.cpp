@@ -7,6 +7,7 @@
 #include "admin/http_error.h"
 #include "base/text_file.h"
 #include "cli/launcher/etcd.h"
+#include "cli/launcher/etcd_start.h"
 #include "cli/launcher/host_rejoin.h"
 #include "cli/launcher/round_trip.h"
 
@@ -265,7 +266,7 @@ void follow_later_start(const ClusterDirectory& directory, const json& bootstrap
   if (get_service_options(state, source.controllers) == previous_options) {
     directory.save_host_state(state);
     // After an `init`, the first host's member may admit one without data.
-    if (find_excluded_etcd_member(directory, state)) start_etcd_members(directory, state, launch);
+    if (find_waiting_etcd_member(directory, state)) start_etcd_members(directory, state, launch);
     return;
   }
   const bool had_supervisor = directory.is_process_running(kSupervisorProcessName);

@@ -1,14 +1,9 @@
 #include "cli/launcher/host_rejoin.h"
 
-#include <fmt/core.h>
-
 #include <algorithm>
-#include <cstdio>
 
 #include "admin/http_error.h"
 #include "admin/status_json.h"
-#include "cli/launcher/cluster_init.h"
-#include "cli/launcher/etcd.h"
 
 namespace flowring {
 namespace {
@@ -48,27 +43,6 @@ CardId find_first_controller_id(const HostState& state, const json& members) {
     if (lowest_id == 0 || id < lowest_id) lowest_id = id;
   }
   return lowest_id;
-}
-
-/// Returns why the only member of this host must not vote with its data, or "".
-std::string find_exclusion_reason(const ClusterDirectory& directory, const HostState& state,
-                                  std::size_t index) {
-  if (is_etcd_data_copy(directory, index)) return "has a copy of its data, which may be old";
-  if (has_etcd_data(directory, index) || is_only_host(directory) ||
-      is_loopback_address(state.address.ip_address)) {
-    return {};
-  }
-  // A running peer rejects a member without data that has started before.
-  const bool has_peer = std::ranges::any_of(state.etcd_members, [&](const EtcdMember& member) {
-    return is_etcd_started(directory, member);
-  });
-  return has_peer ? "" : "has no data";
-}
-
-void report_exclusion(std::size_t index, const std::string& reason) {
-  // fmt::print() would throw once the terminal is gone.
-  std::fprintf(stderr, "%s %s: replacing that member when the other two have a quorum\n",
-               get_etcd_process_name(index).c_str(), reason.c_str());
 }
 
 }  // namespace
@@ -148,60 +122,6 @@ bool request_stale_member_removal(const ClusterDirectory& directory, const HostS
     if (error.get_status() != kHttpTimeout && error.get_status() != kHttpConflict) throw;
   }
   return false;
-}
-
-void start_etcd_members(const ClusterDirectory& directory, const HostState& state, Launch& launch) {
-  const std::vector<std::size_t> indexes = list_local_etcd_members(state);
-  const std::vector<EtcdMember>& members = state.etcd_members;
-  if (indexes.empty()) return;
-  if (indexes.size() == 1) {
-    if (const std::string reason = find_exclusion_reason(directory, state, indexes.front());
-        !reason.empty()) {
-      report_exclusion(indexes.front(), reason);
-      std::fprintf(stderr, "that takes `up` or `join` on both other controller hosts. %s\n",
-                   has_etcd_data(directory, indexes.front())
-                       ? "If one of them has lost its data too, run `flowring down` and `flowring "
-                         "init --force` here, and repeat this command"
-                       : "A new cluster needs `flowring init` on the first host");
-      return;
-    }
-  }
-  const auto is_healthy = [&](const EtcdMember& member) {
-    return is_etcd_healthy(directory, member);
-  };
-  const auto is_started = [&](const EtcdMember& member) {
-    return is_etcd_started(directory, member);
-  };
-  const bool has_quorum = std::ranges::any_of(members, is_healthy);
-  for (const std::size_t index : indexes) launch.restart_process(get_etcd_process_name(index));
-  try {
-    for (const std::size_t index : indexes) {
-      launch.wait_until(
-          get_etcd_process_name(index) + (has_quorum ? " has caught up" : " has started"),
-          [&] { return has_quorum ? is_healthy(members[index]) : is_started(members[index]); });
-    }
-  } catch (const ProcessExitError&) {
-    std::vector<std::size_t> exited_indexes = indexes;
-    std::erase_if(exited_indexes, [&](std::size_t index) {
-      return directory.is_process_running(get_etcd_process_name(index));
-    });
-    // A peer rejects a member without data also while it has no quorum.
-    const bool has_peer = indexes.size() > 1 || std::ranges::any_of(members, is_started);
-    if (exited_indexes.size() != 1 || !has_peer) throw;
-    const std::string name = get_etcd_process_name(exited_indexes.front());
-    launch.remove_process(name);
-    report_exclusion(exited_indexes.front(), fmt::format("cannot rejoin with its data (see {})",
-                                                         directory.get_log_path(name).string()));
-  }
-}
-
-std::optional<std::size_t> find_excluded_etcd_member(const ClusterDirectory& directory,
-                                                     const HostState& state) {
-  for (const std::size_t index : list_local_etcd_members(state)) {
-    if (!std::filesystem::exists(directory.get_pid_path(get_etcd_process_name(index))))
-      return index;
-  }
-  return std::nullopt;
 }
 
 }  // namespace flowring

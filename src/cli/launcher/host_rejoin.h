@@ -27,13 +27,4 @@ void replace_stopped_cards(const ClusterDirectory& directory, const HostState& s
 bool request_stale_member_removal(const ClusterDirectory& directory, const HostState& state,
                                   AdminClient& client);
 
-/// Starts this host's etcd members, except one that may have forgotten what it acknowledged, or
-/// that exits because its data is missing, old or damaged. The caller holds the lock.
-void start_etcd_members(const ClusterDirectory& directory, const HostState& state, Launch& launch);
-
-/// Returns the index of the member that start_etcd_members() has left stopped, until it is
-/// replaced.
-std::optional<std::size_t> find_excluded_etcd_member(const ClusterDirectory& directory,
-                                                     const HostState& state);
-
 }  // namespace flowring

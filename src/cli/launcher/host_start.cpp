@@ -8,6 +8,7 @@
 #include "base/text_file.h"
 #include "cli/launcher/cluster_init.h"
 #include "cli/launcher/etcd.h"
+#include "cli/launcher/etcd_start.h"
 #include "cli/launcher/host_rejoin.h"
 #include "cli/launcher/host_starter.h"
 #include "client/client_config.h"
@@ -22,12 +23,6 @@ using namespace std::chrono_literals;
 /// it sooner.
 constexpr Duration kMaxForegroundWait = 10s;
 constexpr Duration kMaxForegroundWaitWithNoWait = 2s;
-
-std::size_t count_running_processes(const ClusterDirectory& directory) {
-  const std::vector<std::string> names = directory.list_process_names();
-  return std::count_if(names.begin(), names.end(),
-                       [&](const std::string& name) { return directory.is_process_running(name); });
-}
 
 std::vector<std::string> list_names_with_prefix(const ClusterDirectory& directory,
                                                 std::string_view prefix) {
@@ -95,7 +90,7 @@ std::string find_stopped_host(const ClusterDirectory& directory, const NodeAddre
 FileDescriptor claim_directory(const ClusterDirectory& directory) {
   directory.create_directories();
   FileDescriptor lock = directory.acquire_lock();
-  if (count_running_processes(directory) != 0) {
+  if (directory.count_running_processes() != 0) {
     throw std::runtime_error(fmt::format(
         "a cluster is already running in directory={}: run `flowring down`, or set --directory",
         directory.get_path().string()));
@@ -129,12 +124,18 @@ void start_controller(Launch& launch, const HostState& state, std::size_t index,
   launch.start_daemon(config);
 }
 
+bool needs_starter(const ClusterDirectory& directory) {
+  return directory.has_pending_start() ||
+         (directory.has_host_state() &&
+          find_waiting_etcd_member(directory, directory.load_host_state()));
+}
+
 void start_background_processes(const ClusterDirectory& directory, const HostState& state) {
   Launch launch(directory, state);
   launch.commit();
   std::vector<std::string> names;
   if (state.is_supervised) names = {kSupervisorProcessName, kGuardProcessName};
-  if (directory.has_pending_start()) names.emplace_back(kStarterProcessName);
+  if (needs_starter(directory)) names.emplace_back(kStarterProcessName);
   for (const std::string& name : names) {
     if (!directory.is_process_running(name)) launch.restart_process(name);
   }
@@ -161,8 +162,8 @@ StartOutcome finish_host_start(const ClusterDirectory& directory, const HostOpti
   try {
     launch.wait_until(
         [&]() -> std::string {
-          if (const auto index = find_excluded_etcd_member(directory, state)) {
-            return "the other etcd members have a quorum, and accept a new " +
+          if (const auto index = find_waiting_etcd_member(directory, state)) {
+            return "the other etcd members have a quorum, and accept " +
                    get_etcd_process_name(*index);
           }
           const std::string& reason = watcher.get_report().wait_reason;
@@ -205,7 +206,7 @@ std::string describe_started_cards(CardCounts counts, const StartOutcome& outcom
 }
 
 std::size_t stop_host(const ClusterDirectory& directory) {
-  const std::size_t running_count = count_running_processes(directory);
+  const std::size_t running_count = directory.count_running_processes();
   directory.remove_processes(list_names_with_prefix(directory, kSupervisorProcessName));
   // The controllers stop next, so that they do not treat the cards' exits as failures.
   directory.remove_processes(list_names_with_prefix(directory, "controller"));
@@ -216,6 +217,7 @@ std::size_t stop_host(const ClusterDirectory& directory) {
   }
   directory.remove_processes(directory.list_process_names());
   std::filesystem::remove(directory.get_path() / kClientConfigFileName);
+  std::filesystem::remove(directory.get_path() / kEtcdWaitFileName);
   directory.remove_pending_start();
   return running_count;
 }

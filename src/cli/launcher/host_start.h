@@ -51,6 +51,9 @@ std::string install_policy(const ClusterDirectory& directory, const std::string&
 void start_controller(Launch& launch, const HostState& state, std::size_t index, CardId id,
                       const ControllerOptions& options);
 
+/// Returns whether cards or an etcd member have yet to start.
+bool needs_starter(const ClusterDirectory& directory);
+
 /// Starts the supervisor, if the host has one, and the starter, if the directory needs one.
 /// Replaces neither. The caller holds the lock.
 void start_background_processes(const ClusterDirectory& directory, const HostState& state);

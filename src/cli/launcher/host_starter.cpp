@@ -7,7 +7,7 @@
 #include <thread>
 
 #include "admin/http_error.h"
-#include "cli/launcher/etcd.h"
+#include "cli/launcher/etcd_start.h"
 #include "cli/launcher/host_join.h"
 #include "cli/launcher/host_rejoin.h"
 #include "client/client_config.h"
@@ -65,7 +65,7 @@ bool HostStarter::advance_start() {
     }
   }
   watcher_.confirm_local_exits();
-  const bool has_etcd_members = try_replace_etcd_member();
+  const bool has_etcd_members = advance_etcd_start(directory_, state_, launch_);
   if (!report.admits_cards()) return false;
   remove_misdirected_cards(members);
   start_missing_cards(members);
@@ -86,30 +86,6 @@ bool HostStarter::advance_start() {
   launch_.commit();
   if (const LocalMarker marker = directory_.get_original_marker(); !marker.is_valid())
     marker.create_file();
-  return true;
-}
-
-bool HostStarter::try_replace_etcd_member() {
-  const std::optional<std::size_t> index = find_excluded_etcd_member(directory_, state_);
-  if (!index) return true;
-  const auto is_healthy = [&](const EtcdMember& member) {
-    return is_etcd_healthy(directory_, member);
-  };
-  const auto peer = std::ranges::find_if(state_.etcd_members, is_healthy);
-  if (peer == state_.etcd_members.end()) return false;
-  const std::string name = get_etcd_process_name(*index);
-  try {
-    const FileDescriptor lock = acquire_lock();
-    if (find_excluded_etcd_member(directory_, state_) != index ||
-        !reset_etcd_member(directory_, state_, *index, *peer)) {
-      return false;
-    }
-    launch_.restart_process(name);
-  } catch (const HttpError&) {
-    return false;  // etcd adds no member in the first seconds of a quorum. The cards need not wait.
-  }
-  launch_.wait_until(name + " has caught up",
-                     [&] { return is_healthy(state_.etcd_members[*index]); });
   return true;
 }
 
@@ -200,12 +176,17 @@ void run_starter(const ClusterDirectory& directory) {
   start_logging({});
   // The process that starts this one holds the lock until it has written the pid file.
   std::ignore = directory.acquire_lock();
-  while (directory.has_pending_start()) {
+  while (needs_starter(directory)) {
     try {
       HostState state = directory.load_host_state();
       Launch launch(directory, state, UINT32_MAX);
       launch.commit();
       std::signal(SIGTERM, SIG_DFL);  // There is nothing to undo.
+      if (!directory.has_pending_start()) {
+        launch.wait_until("the etcd member has started",
+                          [&] { return advance_etcd_start(directory, state, launch); });
+        continue;
+      }
       HostStarter starter(directory, state, launch);
       launch.wait_until("the cards have joined", [&] { return starter.advance_start(); });
       spdlog::info("the cards have joined the cluster of start_generation={}",

@@ -28,8 +28,6 @@ class HostStarter {
   void remove_misdirected_cards(const nlohmann::json& members);
   void start_missing_cards(const nlohmann::json& members);
   CardCounts count_missing_cards() const;
-  /// Takes one step towards replacing an excluded etcd member. Returns true if none remains.
-  bool try_replace_etcd_member();
   bool is_member(const DaemonConfig& daemon, const nlohmann::json& members) const;
   /// Lets other commands reach the controllers.
   void ensure_client_config() const;

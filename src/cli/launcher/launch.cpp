@@ -374,6 +374,8 @@ void Launch::check_host_is_up() const {
   }
 }
 
+bool Launch::has_exited(const std::string& name) const { return !is_running(processes_.at(name)); }
+
 void Launch::check_processes() const {
   if (is_interrupted != 0) throw std::runtime_error("interrupted by a signal");
   check_host_is_up();

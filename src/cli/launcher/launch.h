@@ -80,6 +80,11 @@ class Launch {
   /// Makes the waits cover a running daemon that the supervisor has started.
   void adopt_daemon(const DaemonConfig& config);
 
+  /// `name` is a process that this launch has started.
+  bool has_exited(const std::string& name) const;
+  /// Throws if `down` has stopped the host that this launch was to change.
+  void check_host_is_up() const;
+
   /// Polls `condition`, which may throw while no controller answers. Throws if a process exits.
   void wait_until(const std::string& description, const std::function<bool()>& condition,
                   std::uint32_t max_timeout_s = UINT32_MAX) const;
@@ -110,8 +115,6 @@ class Launch {
   void replace_process(const std::string& name, const std::string& program,
                        std::vector<std::string> arguments, bool has_own_session);
   void check_processes() const;
-  /// Throws if `down` has stopped the host that this launch was to change.
-  void check_host_is_up() const;
 
   const ClusterDirectory& directory_;
   const HostState& state_;

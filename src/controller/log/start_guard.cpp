@@ -136,8 +136,9 @@ std::string StartGuard::describe_missing_proof(TimePoint now) const {
   const std::vector<NodeAddress>& controllers = config_.member.controller_addresses;
   if (!store_.has_read_store()) {
     return has_peers()
-               ? "the metadata store has no quorum. Start the other controllers' hosts, with "
-                 "`flowring up` or `join`"
+               ? "the metadata store has no quorum. Start both other controller hosts, with "
+                 "`flowring up` or `join`. If one will not return, run `flowring restart "
+                 "--without-peer ADDRESS`"
                : "";
   }
   if (has_cluster_started_) {
