@@ -43,13 +43,16 @@ std::vector<ProcessHandle> wait_while(bool (*predicate)(const ProcessHandle&),
   }
 }
 
-/// etcd would send its peers' traffic through a proxy that these variables name.
-std::vector<char*> make_environment_without_proxies() {
+/// etcd would send its peers' traffic through a proxy that the environment names, and let its heap
+/// grow to twice the live data. See journal/etcd-memory.md.
+std::vector<char*> make_environment() {
+  static std::string memory_limit = "GOMEMLIMIT=1GiB";
   std::vector<char*> variables;
   for (char** variable = environ; *variable != nullptr; ++variable) {
     const std::string_view name(*variable, std::strcspn(*variable, "="));
     if (!name.ends_with("_proxy") && !name.ends_with("_PROXY")) variables.push_back(*variable);
   }
+  variables.push_back(memory_limit.data());  // Go uses the first occurrence of a name.
   variables.push_back(nullptr);
   return variables;
 }
@@ -81,7 +84,7 @@ pid_t spawn_process(const ProcessOptions& options, const FileDescriptor& input) 
                            options.has_own_session ? POSIX_SPAWN_SETSID : POSIX_SPAWN_SETPGROUP);
   pid_t pid = 0;
   const int error = posix_spawnp(&pid, options.program.c_str(), &actions, &attributes,
-                                 pointers.data(), make_environment_without_proxies().data());
+                                 pointers.data(), make_environment().data());
   posix_spawnattr_destroy(&attributes);
   posix_spawn_file_actions_destroy(&actions);
   if (error != 0)
