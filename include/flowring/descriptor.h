@@ -12,43 +12,43 @@ using Ipv6Address = std::array<std::uint8_t, 16>;
 /// What a packet means to connection tracking.
 enum class PacketKind : std::uint8_t {
   kData = 0,  ///< A TCP segment with ACK and no SYN, FIN or RST; or any non-TCP, non-ICMP packet.
-  kTcpSyn,
-  kTcpSynAck,
-  kTcpFin,
-  kTcpRst,
-  kTcpRstAck,
-  kIcmpRequest,
-  kIcmpReply,
-  kRelatedLookup,  ///< Step 1 of an ICMP error: does the quoted tuple have a record?
-  kRelated,        ///< Step 2: the outer header, decided by the policy as `ct state related`.
-  kUnrelated,      ///< Step 2 without a record: decided as `ct state invalid`, reason `unknown`.
-  kInvalid,        ///< Decided by the policy as `ct state invalid`.
-  kUntracked,      ///< Decided by the policy as `ct state untracked`.
+  kTcpSyn = 1,
+  kTcpSynAck = 2,
+  kTcpFin = 3,
+  kTcpRst = 4,
+  kTcpRstAck = 5,
+  kIcmpRequest = 6,
+  kIcmpReply = 7,
+  kRelatedLookup = 8,  ///< Step 1 of an ICMP error: does the quoted tuple have a record?
+  kRelated = 9,        ///< Step 2: the outer header, decided by the policy as `ct state related`.
+  kUnrelated = 10,  ///< Step 2 without a record: decided as `ct state invalid`, reason `unknown`.
+  kInvalid = 11,    ///< Decided by the policy as `ct state invalid`.
+  kUntracked = 12,  ///< Decided by the policy as `ct state untracked`.
   /// Not a packet: deletes the tuple's record. The verdict is (accept, established), or `drop` if
   /// there was none.
-  kDeleteRecord,
-  kTruncated,      ///< Like kInvalid, but the packet ends before its ports or its ICMP type.
-  kSctpInit,       ///< May create a record. `sequence` is the initiate tag.
-  kSctpInitAck,    ///< As kSctpTaggedInitAck, without a check of the verification tag.
-  kSctpHeartbeat,  ///< HEARTBEAT or HEARTBEAT ACK, whichever the record expects.
-  kSctpData,       ///< COOKIE ECHO or COOKIE ACK if the record expects one, else kSctpPayload.
-  kSctpReflected,  ///< ABORT with the tag of the opposite direction.
-  kSctpPayload,    ///< Only chunks that change no state, such as DATA and SACK.
-  kSctpCookieEcho,
-  kSctpCookieAck,
-  kSctpError,
-  kSctpShutdownAck,
-  kSctpShutdownComplete,
-  kSctpReflectedShutdownComplete,
-  kSctpTagLookup,  ///< Not a packet: is `sequence` the verification tag of the tuple's record?
+  kDeleteRecord = 13,
+  kTruncated = 14,      ///< Like kInvalid, but the packet ends before its ports or its ICMP type.
+  kSctpInit = 15,       ///< May create a record. `sequence` is the initiate tag.
+  kSctpInitAck = 16,    ///< As kSctpTaggedInitAck, without a check of the verification tag.
+  kSctpHeartbeat = 17,  ///< HEARTBEAT or HEARTBEAT ACK, whichever the record expects.
+  kSctpData = 18,       ///< COOKIE ECHO or COOKIE ACK if the record expects one, else kSctpPayload.
+  kSctpReflected = 19,  ///< ABORT with the tag of the opposite direction.
+  kSctpPayload = 20,    ///< Only chunks that change no state, such as DATA and SACK.
+  kSctpCookieEcho = 21,
+  kSctpCookieAck = 22,
+  kSctpError = 23,
+  kSctpShutdownAck = 24,
+  kSctpShutdownComplete = 25,
+  kSctpReflectedShutdownComplete = 26,
+  kSctpTagLookup = 27,  ///< Not a packet: is `sequence` the verification tag of the tuple's record?
   /// Not a packet: creates the record that `sequence` encodes, if the policy admits its tuple. The
   /// verdict is (accept, new), or (accept, established) if the record existed.
-  kLoadRecord,
+  kLoadRecord = 28,
   /// An RST whose sequence number is the highest segment end that its sender has sent.
-  kTcpRstAtSegmentEnd,
+  kTcpRstAtSegmentEnd = 29,
   /// An INIT ACK. `sequence` is the initiate tag, and `reserved` the verification tag.
-  kSctpTaggedInitAck,
-  kSctpBundledHeartbeat,  ///< The chunks of kSctpPayload, and a HEARTBEAT.
+  kSctpTaggedInitAck = 30,
+  kSctpBundledHeartbeat = 31,  ///< The chunks of kSctpPayload, and a HEARTBEAT.
 
   // A kind is interpreted together with its protocol, so these share the values of similar ones.
   kSctpShutdown = kTcpFin,
@@ -57,8 +57,8 @@ enum class PacketKind : std::uint8_t {
   kSctpHeartbeatAck = kIcmpReply,
 
   // The library makes these two from frames. Programs must not submit them.
-  kLaterFragment = 32,  ///< A fragment without the transport header.
-  kFragmentRequest,     ///< Not a packet: tells a datagram's owner of a fragment.
+  kLaterFragment = 32,    ///< A fragment without the transport header.
+  kFragmentRequest = 33,  ///< Not a packet: tells a datagram's owner of a fragment.
 };
 
 /// A bit that may be added to the `kind` of an IPv6 packet: an authentication header (AH) precedes

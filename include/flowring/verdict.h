@@ -6,26 +6,27 @@
 namespace flowring {
 
 enum class Action : std::uint8_t {
-  kAccept,
-  kDrop,
-  kRefused,  ///< The packet had no effect on any record.
-  kTimeout,  ///< No verdict within `max_hold_ms`, or a refused second attempt. It may have acted.
-  kSkip,     ///< The frame is not IP.
+  kAccept = 0,
+  kDrop = 1,
+  kRefused = 2,  ///< The packet had no effect on any record.
+  /// No verdict within `max_hold_ms`, or a refused second attempt. It may have acted.
+  kTimeout = 3,
+  kSkip = 4,  ///< The frame is not IP.
 };
 
 enum class Reason : std::uint8_t {
-  kEstablished,
-  kNew,
-  kRelated,
-  kPolicy,   ///< A rule denied a valid packet, or decided an untracked one.
-  kUnknown,  ///< No record exists and the packet cannot open a connection (`ct state invalid`).
-  kInvalid,  ///< The packet is malformed or contradicts its record (`ct state invalid`).
-  kTableFull,
-  kReplicaFull,
-  kUnconfirmedQuota,
-  kOverload,
-  kUnavailable,  ///< The cards that the packet needs are unreachable.
-  kNotIp,
+  kEstablished = 0,
+  kNew = 1,
+  kRelated = 2,
+  kPolicy = 3,   ///< A rule denied a valid packet, or decided an untracked one.
+  kUnknown = 4,  ///< No record exists and the packet cannot open a connection (`ct state invalid`).
+  kInvalid = 5,  ///< The packet is malformed or contradicts its record (`ct state invalid`).
+  kTableFull = 6,
+  kReplicaFull = 7,
+  kUnconfirmedQuota = 8,
+  kOverload = 9,
+  kUnavailable = 10,  ///< The cards that the packet needs are unreachable.
+  kNotIp = 11,
 };
 
 /// An action and its reason, in one byte.

@@ -21,12 +21,12 @@ struct FencingToken {
 };
 
 /// What a command changes. Commands of different scopes commute, so they need no common order.
-enum class CommandScope : std::uint8_t { kPolicy, kSettings, kCards, kCardIds };
+enum class CommandScope : std::uint8_t { kPolicy = 0, kSettings = 1, kCards = 2, kCardIds = 3 };
 
 /// An admin command whose changes are in the log.
 struct CommandRecord {
   /// The command of a staged policy is kStaged until a policy is activated or discarded.
-  enum class State : std::uint8_t { kApplied, kStaged, kDiscarded };
+  enum class State : std::uint8_t { kApplied = 0, kStaged = 1, kDiscarded = 2 };
 
   FencingToken token;
   CommandScope scope{};

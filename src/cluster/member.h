@@ -10,23 +10,23 @@
 
 namespace flowring {
 
-enum class MemberRole : std::uint8_t { kServiceCard, kInterfaceCard, kController };
+enum class MemberRole : std::uint8_t { kServiceCard = 0, kInterfaceCard = 1, kController = 2 };
 
 enum class MemberState : std::uint8_t {
-  kActive,
-  kDraining,  ///< It still serves, but its partitions or clients are moving to other cards.
-  kDead,      ///< Confirmed dead. It stays listed at least while an assignment names it.
+  kActive = 0,
+  kDraining = 1,  ///< It still serves, but its partitions or clients are moving to other cards.
+  kDead = 2,      ///< Confirmed dead. It stays listed at least while an assignment names it.
 };
 
 /// The rule that suspected a member. The values are stored in the log.
 enum class SuspicionCause : std::uint8_t {
-  kUnspecified,  ///< It is not suspected, or a release up to 0.3.0 wrote the entry.
-  kMissingHeartbeats,
-  kLeaderLoss,  ///< It is heard, but does not hear the leader.
-  kUnansweredProbe,
-  kFailedLink,
-  kSlowClientLink,
-  kSlowness,
+  kUnspecified = 0,  ///< It is not suspected, or a release up to 0.3.0 wrote the entry.
+  kMissingHeartbeats = 1,
+  kLeaderLoss = 2,  ///< It is heard, but does not hear the leader.
+  kUnansweredProbe = 3,
+  kFailedLink = 4,
+  kSlowClientLink = 5,
+  kSlowness = 6,
 };
 
 /// Member::record_limit is this multiple of the mean at capacity. It covers the most that placement

@@ -10,26 +10,26 @@ namespace flowring {
 
 /// The values are stored in the log.
 enum class StepKind : std::uint8_t {
-  kAssign,          ///< The first assignment: `node` owns, `new_replica` replicates.
-  kAddReplica,      ///< `node` gets a third, empty copy.
-  kMarkComplete,    ///< The replica copy of `node` is complete.
-  kTransfer,        ///< The replica `node` becomes the owner.
-  kFinishTransfer,  ///< The open transfer is closed.
-  kRemoveReplica,   ///< The replica copy of `node` is dropped.
+  kAssign = 0,          ///< The first assignment: `node` owns, `new_replica` replicates.
+  kAddReplica = 1,      ///< `node` gets a third, empty copy.
+  kMarkComplete = 2,    ///< The replica copy of `node` is complete.
+  kTransfer = 3,        ///< The replica `node` becomes the owner.
+  kFinishTransfer = 4,  ///< The open transfer is closed.
+  kRemoveReplica = 5,   ///< The replica copy of `node` is dropped.
   /// The copy of `node` is retired, and `new_replica` gets an empty one. `new_replica` is kNoNode
   /// if no card is left; `node` is kNoNode when such a partition gets a replica again.
-  kRepair,
-  kDeclareLoss,
+  kRepair = 6,
+  kDeclareLoss = 7,
   /// The last reachable card died. The copies that were retired when it became the last one count
   /// as current for the time in which it had no replica, and recovery starts again.
-  kRollBack,
+  kRollBack = 8,
   /// All newer copies are dead. The backup or the complete retired copy of `node` becomes a source,
   /// and recovery starts again.
-  kRestoreCopy,
-  kDropBackup,
+  kRestoreCopy = 9,
+  kDropBackup = 10,
   /// A repair of three complete copies in which the replica `node` survives. Both others are
   /// retired, and `new_replica` gets an empty one.
-  kPromote,
+  kPromote = 11,
 };
 
 /// One change to the assignments of a run of partitions. docs/protocol.md lists the steps.

@@ -10,19 +10,20 @@
 namespace flowring {
 
 enum class RecordState : std::uint8_t {
-  kEmpty = 0,  ///< An unused table slot.
-  kTombstone,  ///< A deleted record.
-  kUnreplied,  ///< Also a TCP connection that was picked up in mid-stream, until its first reply.
-  kReplied,
-  kSynSent,
-  kSynSent2,
-  kSynReceived,
-  kEstablished,
-  kFinWait,
-  kCloseWait,
-  kLastAck,
-  kTimeWait,
-  kClosed,
+  kEmpty = 0,      ///< An unused table slot.
+  kTombstone = 1,  ///< A deleted record.
+  /// Also a TCP connection that was picked up in mid-stream, until its first reply.
+  kUnreplied = 2,
+  kReplied = 3,
+  kSynSent = 4,
+  kSynSent2 = 5,
+  kSynReceived = 6,
+  kEstablished = 7,
+  kFinWait = 8,
+  kCloseWait = 9,
+  kLastAck = 10,
+  kTimeWait = 11,
+  kClosed = 12,
   /// An SCTP record's state is one of these two plus its SctpState. It is assured once it has been
   /// established with packets from both sides.
   kSctpUnassured = 16,

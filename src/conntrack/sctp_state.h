@@ -5,14 +5,14 @@
 namespace flowring {
 
 enum class SctpState : std::uint8_t {
-  kClosed,  ///< As in Linux, also the state between INIT and INIT ACK.
-  kCookieWait,
-  kCookieEchoed,
-  kEstablished,
-  kShutdownSent,
-  kShutdownReceived,
-  kShutdownAckSent,
-  kHeartbeatSent,
+  kClosed = 0,  ///< As in Linux, also the state between INIT and INIT ACK.
+  kCookieWait = 1,
+  kCookieEchoed = 2,
+  kEstablished = 3,
+  kShutdownSent = 4,
+  kShutdownReceived = 5,
+  kShutdownAckSent = 6,
+  kHeartbeatSent = 7,
 };
 inline constexpr unsigned kSctpStateCount = 8;
 

@@ -18,7 +18,7 @@ struct FragmentExtent {
 struct FragmentChecksum {
   /// A later fragment has kPart, and a first fragment names the algorithm. kNone means that the
   /// datagram is not verified.
-  enum class Type : std::uint8_t { kNone, kPart, kSum, kSumWithLength, kCrc };
+  enum class Type : std::uint8_t { kNone = 0, kPart = 1, kSum = 2, kSumWithLength = 3, kCrc = 4 };
 
   Type type = Type::kNone;
   /// See fold_words(). A first fragment's includes the pseudo-header, except the payload's length.

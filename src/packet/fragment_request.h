@@ -22,11 +22,11 @@ using DatagramDigest = std::array<std::uint8_t, 14>;
 struct FragmentRequest {
   enum class Type : std::uint8_t {
     /// The reply is the datagram's verdict, or to its first fragment one of the two codes below.
-    kAdd,
+    kAdd = 0,
     /// As kAdd, for a first fragment whose client has decided the datagram.
-    kPublish,
+    kPublish = 1,
     /// Takes the fragments of `part_id` from incomplete datagrams. Those get kWithdrawnReply.
-    kWithdraw,
+    kWithdraw = 2,
   };
 
   Type type = Type::kAdd;

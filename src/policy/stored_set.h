@@ -34,7 +34,7 @@ SetChunk make_set_chunk(std::string bytes);
 
 struct StoredSet {
   /// The values are part of the log format.
-  enum class Type : std::uint8_t { kIpv4Address, kIpv6Address, kPort };
+  enum class Type : std::uint8_t { kIpv4Address = 0, kIpv6Address = 1, kPort = 2 };
 
   Type type{};
   /// In the order of their values.

@@ -145,7 +145,7 @@ static_assert(sizeof(DevicePathMessage) == 56);
 /// What a client needs to know of the cluster log.
 struct ClusterView {
   /// In the order of a client's preference.
-  enum class CardStatus : std::uint8_t { kAvailable, kDraining, kSuspected };
+  enum class CardStatus : std::uint8_t { kAvailable = 0, kDraining = 1, kSuspected = 2 };
 
   struct Card {
     NodeId node_id = kNoNode;

@@ -20,41 +20,41 @@ using RingVersion = std::uint32_t;
 inline constexpr std::size_t kMaxMessageSize = 16384;
 
 /// The two independent ordered streams of a link. kControl never queues behind kData.
-enum class Channel : std::uint8_t { kControl, kData };
+enum class Channel : std::uint8_t { kControl = 0, kData = 1 };
 
 enum class MessageType : std::uint8_t {
   kControl = 1,  ///< A segment of a Protocol Buffers control message (cluster/).
 
   // Between a client and an interface card (wire/client_messages.h).
   kClientHello = 16,
-  kClusterView,
-  kClientPackets,
-  kClientVerdicts,
-  kDevicePathRequest,
-  kDevicePathReply,
+  kClusterView = 17,
+  kClientPackets = 18,
+  kClientVerdicts = 19,
+  kDevicePathRequest = 20,
+  kDevicePathReply = 21,
 
   // Between an interface card and a service card (wire/request_messages.h).
   kRequests = 32,
-  kReplies,
-  kDeferredReplies,
-  kRemainders,
+  kReplies = 33,
+  kDeferredReplies = 34,
+  kRemainders = 35,
 
   // Along the path of a packet, and back to a fenced interface card (wire/session_fences.h).
   kSessionFences = 40,
-  kFenceNotice,
+  kFenceNotice = 41,
 
   // Between service cards (service/replication/peer_messages.h).
   kLeaseRequest = 48,
-  kLeaseGrant,
-  kStreamData,
+  kLeaseGrant = 49,
+  kStreamData = 50,
 
   // Between a card and a reader of records (cluster/inspection_messages.h).
   kCardListRequest = 64,
-  kCardList,
-  kScanRequest,
-  kScanReply,
-  kEventSubscription,
-  kEvents,
+  kCardList = 65,
+  kScanRequest = 66,
+  kScanReply = 67,
+  kEventSubscription = 68,
+  kEvents = 69,
 };
 
 /// The start of every message. Integers on the wire are little-endian.

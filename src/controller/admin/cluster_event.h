@@ -11,7 +11,7 @@ namespace flowring {
 /// A committed change of the cluster. Its times are those of log entries.
 struct ClusterEvent {
   /// The metadata store has these values.
-  enum class Kind : std::uint8_t { kChange, kRebalance, kFailure, kLoss };
+  enum class Kind : std::uint8_t { kChange = 0, kRebalance = 1, kFailure = 2, kLoss = 3 };
 
   Kind kind = Kind::kChange;
   std::int64_t unix_time_ms = 0;

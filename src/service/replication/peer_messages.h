@@ -54,24 +54,24 @@ struct StreamHeader {
 enum class ItemType : std::uint8_t {
   // An EntryItem, a KeyRemainder if `remainder_count` is 1, and a WriteResult if `result_count` is
   // 1. `argument` is the version of a policy that permits the record, or 0.
-  kWrite,       ///< Rules 4 and 7.
-  kCreate,      ///< A kWrite that uses one CreateCredit.
-  kMergeEntry,  ///< Rule 10.
+  kWrite = 0,       ///< Rules 4 and 7.
+  kCreate = 1,      ///< A kWrite that uses one CreateCredit.
+  kMergeEntry = 2,  ///< Rule 10.
 
   // An ItemHeader, and `argument` times a LoggedResult. They precede the copy's entries (rule 18).
-  kBackfillResults,
+  kBackfillResults = 3,
 
   // An ItemHeader alone.
   /// Starts the results of a backfill. They omit those that are `argument` milliseconds old, or
   /// older, or none if it is UINT32_MAX.
-  kResultsStart,
-  kReserveIpv4,  ///< `argument` entries follow.
-  kReserveIpv6,
-  kBackfillRequest,
-  kBackfillEnd,
-  kMergeRequest,  ///< `argument` is the `created_version` of the retired copy.
-  kMergeEnd,      ///< As kMergeRequest; `term` is that copy's `covers_from`.
-  kRelease,       ///< Rule 8.
+  kResultsStart = 4,
+  kReserveIpv4 = 5,  ///< `argument` entries follow.
+  kReserveIpv6 = 6,
+  kBackfillRequest = 7,
+  kBackfillEnd = 8,
+  kMergeRequest = 9,  ///< `argument` is the `created_version` of the retired copy.
+  kMergeEnd = 10,     ///< As kMergeRequest; `term` is that copy's `covers_from`.
+  kRelease = 11,      ///< Rule 8.
 };
 
 struct ItemHeader {

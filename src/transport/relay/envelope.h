@@ -8,11 +8,11 @@
 namespace flowring {
 
 enum class EnvelopeType : std::uint8_t {
-  kMessage,          ///< The only type with a message, and the only one that advances the stream.
-  kAcknowledgement,  ///< Returns credit, or answers a kProbe.
-  kProbe,            ///< Asks for a kAcknowledgement.
-  kReset,            ///< The sender has closed all links before `generation`.
-  kRetransmissionRequest,  ///< Asks for all messages from `acknowledged_offset` again.
+  kMessage = 0,  ///< The only type with a message, and the only one that advances the stream.
+  kAcknowledgement = 1,        ///< Returns credit, or answers a kProbe.
+  kProbe = 2,                  ///< Asks for a kAcknowledgement.
+  kReset = 3,                  ///< The sender has closed all links before `generation`.
+  kRetransmissionRequest = 4,  ///< Asks for all messages from `acknowledged_offset` again.
 };
 
 /// Bit `i` stands for the relays with index `i` of two hosts.

@@ -25,12 +25,12 @@ inline constexpr LinkEpoch kNoEpoch = 0;
 /// Only kStream has a body and a `sender_epoch`.
 enum class FrameType : std::uint16_t {
   kStream = 1,
-  kReset,  ///< The sender has no link that matches `receiver_epoch`.
+  kReset = 2,  ///< The sender has no link that matches `receiver_epoch`.
   /// The sender's transport was destroyed. For a link through the relays, `receiver_epoch` is its
   /// RelayedEndpoint::get_final_offset().
-  kExit,
-  kDiscover,  ///< `receiver` is kNoNode, and `receiver_epoch` identifies the query.
-  kAnnounce,  ///< Answers the query `receiver_epoch`.
+  kExit = 3,
+  kDiscover = 4,  ///< `receiver` is kNoNode, and `receiver_epoch` identifies the query.
+  kAnnounce = 5,  ///< Answers the query `receiver_epoch`.
 };
 
 struct FrameHeader {
