@@ -42,6 +42,7 @@ test_packages=(
   etcd-server
   ethtool
   file
+  gdb
   groff-base
   iperf3
   iproute2

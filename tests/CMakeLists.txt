@@ -23,6 +23,7 @@ target_link_libraries(interface_test PRIVATE flowring_table)
 target_link_libraries(store_test PRIVATE PkgConfig::httplib)
 
 add_subdirectory(simulation)
+add_subdirectory(protocol)
 
 # Readers are tested against the production cards in simulated time.
 target_link_libraries(inspect_test PRIVATE simulation)

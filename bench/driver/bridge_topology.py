@@ -86,10 +86,10 @@ class Topology:
 
 
 @contextmanager
-def create_topology() -> Iterator[Topology]:
+def create_topology(firewall: Namespace | None = None) -> Iterator[Topology]:
     """Joins each host's eth0 to one of FIREWALL_DEVICES. Nothing forwards between those yet."""
     with ExitStack() as cleanup:
-        topology = Topology(Namespace(cleanup), Namespace(cleanup), Namespace(cleanup))
+        topology = Topology(Namespace(cleanup), firewall or Namespace(cleanup), Namespace(cleanup))
         for device, host in zip(FIREWALL_DEVICES, (topology.subscriber, topology.server)):
             topology.firewall.configure(
                 f"link add {device} type veth peer eth0 netns {host.pid}",

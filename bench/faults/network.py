@@ -36,6 +36,9 @@ class Network:
         namespace.configure(f"address add {ip_address}/24 dev eth0", "link set eth0 up")
         return ip_address, namespace.command_prefix
 
+    def get_namespace(self, ip_address: str) -> Namespace:
+        return self._namespaces[int(ip_address.rpartition(".")[2]) - 1]
+
     @contextmanager
     def drop_packets(self, matches: Sequence[str]) -> Iterator[None]:
         """Drops what any of the nftables expressions matches, on input, so no sender is told."""

@@ -55,7 +55,7 @@ std::vector<CardId> parse_card_ids(const json& body) {
 
 template <typename Reader>
 auto read_state(AdminBackend& backend, Reader read) {
-  std::invoke_result_t<Reader, const ClusterState&> value;
+  std::invoke_result_t<Reader, const ClusterState&> value{};
   backend.read_controller(
       [&](const Controller& controller) { value = read(controller.get_state()); });
   return value;
@@ -74,6 +74,7 @@ json get_leadership(AdminBackend& backend, const HttpRequest& /*request*/) {
              {"cluster_id",
               state.get_version() == 0 ? "" : fmt::format("{:016x}", state.get_cluster_id())},
              {"start_generation", state.get_start_generation()},
+             {"protocol_version", state.get_protocol_version()},
              {"expected_generation", start.generation},
              {"first_controller_id", state.get_first_controller_id()},
              {"store_problem", controller.describe_store_problem(Clock::now())}};
@@ -132,10 +133,12 @@ json get_membership(AdminBackend& backend, const HttpRequest& /*request*/) {
 }
 
 json read_settings(AdminBackend& backend) {
-  const Settings settings =
-      read_state(backend, [](const ClusterState& state) { return state.get_settings(); });
+  const std::vector<SettingDescription> settings =
+      read_state(backend, [](const ClusterState& state) {
+        return describe_settings(state.get_settings(), state.get_protocol_version());
+      });
   json values = json::object();
-  for (const SettingDescription& setting : describe_settings(settings)) {
+  for (const SettingDescription& setting : settings) {
     values[setting.name] = setting.value;
   }
   return values;
@@ -206,6 +209,31 @@ json allocate_card_ids(AdminBackend& backend, const HttpRequest& request) {
       parse_integer("count", parse_body(request).at("count"), kMaxAllocationCount);
   return {{"first_id",
            run_admin_command(backend, request, AllocateCardIdsCommand{count}).first_card_id}};
+}
+
+json get_upgrade_status(AdminBackend& backend, const HttpRequest& request) {
+  const ClusterStatus status = run_admin_command(backend, request, GetStatusCommand{}).status;
+  std::vector<Member> members;
+  std::set<ClientIdentity> clients;
+  for (const MemberStatus* member : status.list_members()) {
+    members.push_back(member->member);
+    if (member->member.is_reachable()) {
+      clients.insert(member->statistics.clients.begin(), member->statistics.clients.end());
+    }
+  }
+  return {
+      {"protocol_version", status.protocol_version}, {"members", members}, {"clients", clients}};
+}
+
+json finalize_upgrade(AdminBackend& backend, const HttpRequest& request) {
+  FinalizeUpgradeCommand command;
+  command.min_protocol_version =
+      parse_integer("min_protocol_version",
+                    parse_body(request).value("min_protocol_version", json(0U)), UINT16_MAX);
+  run_admin_command(backend, request, command);
+  return {{"protocol_version", read_state(backend, [](const ClusterState& state) {
+             return state.get_protocol_version();
+           })}};
 }
 
 json confirm_exits(AdminBackend& backend, const HttpRequest& request) {
@@ -312,6 +340,8 @@ void add_admin_routes(HttpRoutes& routes, AdminBackend& backend) {
   routes["GET /v1/settings"] = make_handler(get_settings);
   routes["POST /v1/settings"] = make_handler(set_settings<false>);
   routes["POST /v1/settings/raise"] = make_handler(set_settings<true>);
+  routes["GET /v1/upgrade"] = make_handler(get_upgrade_status);
+  routes["POST /v1/upgrade/finalize"] = make_handler(finalize_upgrade);
   routes["POST /v1/bridges/report"] = make_handler(store_bridge_report);
   routes["POST /v1/bridges/remove"] = make_handler(remove_bridge_report);
   routes["POST /v1/cards/allocate"] = make_handler(allocate_card_ids);

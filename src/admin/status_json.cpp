@@ -32,6 +32,17 @@ void from_json(const json& input, NodeAddress& address) {
   address = {input.at("host"), input.at("ip_address"), input.at("port")};
 }
 
+void to_json(json& output, const ProtocolRange& range) {
+  output = {{"min_protocol_version", range.min}, {"max_protocol_version", range.max}};
+}
+
+void to_json(json& output, const ClientIdentity& client) {
+  output = client.protocols;
+  output.update({{"program", client.program.to_string()},
+                 {"host", client.host.to_string()},
+                 {"pid", client.pid}});
+}
+
 void to_json(json& output, const Member& member) {
   output = member.address;
   output.update({{"id", member.card_id},
@@ -44,6 +55,7 @@ void to_json(json& output, const Member& member) {
                  {"draining", member.state == MemberState::kDraining},
                  {"drained_by_operator", member.is_drained_by_operator},
                  {"replaces_lost_card", member.replaces_lost_card}});
+  output.update(member.protocols);
   if (member.role == MemberRole::kServiceCard) {
     output.update({{"weight", member.weight}, {"record_limit", member.record_limit}});
   }
@@ -112,6 +124,7 @@ void to_json(json& output, const Health& health) {
 void to_json(json& output, const ClusterStatus& status) {
   output = {{"ring_version", status.ring_version},
             {"policy_version", status.policy_version},
+            {"protocol_version", status.protocol_version},
             {"rebalancing", status.is_rebalancing},
             {"store_available", status.is_store_available},
             {"store_problem", status.store_problem},

@@ -11,6 +11,8 @@ namespace flowring {
 
 void to_json(nlohmann::json& output, const NodeAddress& address);
 void from_json(const nlohmann::json& input, NodeAddress& address);
+void to_json(nlohmann::json& output, const ProtocolRange& range);
+void to_json(nlohmann::json& output, const ClientIdentity& client);
 void to_json(nlohmann::json& output, const Member& member);
 void to_json(nlohmann::json& output, const MemberStatus& status);
 void to_json(nlohmann::json& output, const ClusterEvent& event);

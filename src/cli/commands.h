@@ -18,6 +18,7 @@ void register_card_command(CLI::App& app, GlobalOptions& options);
 void register_policy_command(CLI::App& app, GlobalOptions& options);
 void register_settings_command(CLI::App& app, GlobalOptions& options);
 void register_restart_command(CLI::App& app, GlobalOptions& options);
+void register_upgrade_command(CLI::App& app, GlobalOptions& options);
 void register_dashboard_command(CLI::App& app, GlobalOptions& options);
 void register_reference_command(CLI::App& app, GlobalOptions& options);
 void register_key_command(CLI::App& app, GlobalOptions& options);

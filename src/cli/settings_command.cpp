@@ -15,6 +15,7 @@ void print_settings(const nlohmann::json& values, bool prints_json) {
   Settings settings;
   for (const auto& [name, value] : values.items()) set_setting_value(settings, name, value.dump());
   for (const SettingDescription& setting : describe_settings(settings)) {
+    if (!values.contains(setting.name)) continue;  // Its protocol version is not active.
     fmt::print("{:<38} # {}\n", fmt::format("{}={}", setting.name, setting.value),
                setting.description);
   }

@@ -46,17 +46,18 @@ void remove_distant_cards(std::vector<ClusterView::Card>& cards, const std::stri
 }  // namespace
 
 CardDirectory::CardDirectory(std::vector<NodeAddress> seed_addresses, std::string preferred_host,
-                             MessageSink& sink, Listener& listener)
+                             const ClientIdentity& identity, MessageSink& sink, Listener& listener)
     : seed_addresses_(std::move(seed_addresses)),
       preferred_host_(std::move(preferred_host)),
       sink_(sink),
       listener_(listener),
-      discovery_interval_(kRetryInterval) {}
+      discovery_interval_(kRetryInterval),
+      identity_(identity) {}
 
 TimePoint CardDirectory::send_session_requests(TimePoint now) {
   if (std::exchange(needs_hello_, false)) {
     for (const auto& [node_id, session] : sessions_) {
-      needs_hello_ |= !session->send_hello();
+      needs_hello_ |= !session->send_hello(identity_);
     }
   }
   if (!needs_discovery_) {
@@ -116,11 +117,21 @@ bool CardDirectory::handle_device_path_reply(CardSession& session, const DeviceP
   return true;
 }
 
+bool CardDirectory::handle_refusal(ByteSpan message) {
+  const auto* refusal = ByteReader(message).read_value<ProtocolRefusal>();
+  if (refusal == nullptr || refusal->header.type != MessageType::kProtocolRefusal) {
+    return false;
+  }
+  refused_version_ = refusal->active_version;
+  return true;
+}
+
 void CardDirectory::handle_view(CardSession& session, const SessionHeader& header,
                                 const ClusterView& view, Duration polling_gap, TimePoint now) {
   if (!session.apply_header(header, polling_gap, now)) {
     return;
   }
+  refused_version_ = 0;
   // With no usable card, the cluster may have been created again, with lower ring versions and
   // other cards. An older view that lists a known card comes from one that lacks entries of the
   // log.

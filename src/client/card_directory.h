@@ -26,7 +26,7 @@ class CardDirectory {
 
   /// See ClientCoreConfig for the first two parameters.
   CardDirectory(std::vector<NodeAddress> seed_addresses, std::string preferred_host,
-                MessageSink& sink, Listener& listener);
+                const ClientIdentity& identity, MessageSink& sink, Listener& listener);
 
   const ClusterView& get_view() const { return view_; }
   bool has_view() const { return view_.max_hold != Duration::zero(); }
@@ -60,6 +60,11 @@ class CardDirectory {
   }
   /// Returns false if `reply` answers no request.
   bool handle_device_path_reply(CardSession& session, const DevicePathMessage& reply);
+
+  /// Returns false unless `message` is a ProtocolRefusal.
+  bool handle_refusal(ByteSpan message);
+  /// Returns the cluster's version if a card has refused this client since the last view, or 0.
+  ProtocolVersion get_refused_version() const { return refused_version_; }
 
   void handle_view(CardSession& session, const SessionHeader& header, const ClusterView& view,
                    Duration polling_gap, TimePoint now);
@@ -125,6 +130,8 @@ class CardDirectory {
   bool has_open_session_ = false;
   std::vector<DevicePathEntry> device_paths_{{kUnnamedDevicePath, DevicePathStatus::kRegistered}};
   TimePoint next_path_request_time_ = TimePoint::max();
+  ClientIdentity identity_;
+  ProtocolVersion refused_version_ = 0;
 };
 
 }  // namespace flowring

@@ -13,11 +13,10 @@ bool send_parts(MessageSink& sink, NodeId peer, const PartLookup& get_part,
 
 }  // namespace
 
-bool CardSession::send_hello() {
+bool CardSession::send_hello(const ClientIdentity& identity) {
   if (state_.phase == Phase::kNeedsHello) {
-    const ClientHeader header{.header = {.type = MessageType::kClientHello},
-                              .session_id = state_.session_id};
-    if (!sink_.send_message(node_id_, Channel::kData, {to_bytes(header)})) {
+    const ClientHello hello{.session_id = state_.session_id, .identity = identity};
+    if (!sink_.send_message(node_id_, Channel::kData, {to_bytes(hello)})) {
       return false;
     }
     state_.phase = Phase::kAwaitsView;

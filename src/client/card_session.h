@@ -37,7 +37,7 @@ class CardSession final : public IngressSession {
   void mark_exited() { state_ = {.phase = Phase::kExited}; }
 
   /// Sends kClientHello if it is due. Returns false if the sink refused it.
-  bool send_hello();
+  bool send_hello(const ClientIdentity& identity);
 
   /// Returns the card's id of the client's path `path_index`, or nullopt before its reply.
   std::optional<DevicePathId> find_device_path_id(std::size_t path_index) const {

@@ -4,7 +4,10 @@
 
 #include <algorithm>
 #include <bitset>
+#include <cerrno>
+#include <cstdio>
 #include <stdexcept>
+#include <utility>
 
 #include <fmt/core.h>
 
@@ -48,6 +51,12 @@ TransportConfig make_transport_config(const std::filesystem::path& cluster_direc
   return transport_config;
 }
 
+ClientIdentity make_identity(const ClientConfig& config) {
+  return {.pid = static_cast<std::uint32_t>(::getpid()),
+          .host = decltype(ClientIdentity::host)(config.host),
+          .program = decltype(ClientIdentity::program)(program_invocation_short_name)};
+}
+
 }  // namespace
 
 class Client::Implementation {
@@ -59,7 +68,8 @@ class Client::Implementation {
         transport(transport_config),
         core({config.interface_cards, options.max_pending_packet_count,
               options.prefers_local_cards ? config.host : "",
-              make_embedded_config(transport_config, steering), transport_config.node_id},
+              make_embedded_config(transport_config, steering), transport_config.node_id,
+              make_identity(config)},
              transport),
         duty_cycle(transport, core, {.has_dedicated_core = options.has_dedicated_core}) {}
 
@@ -102,10 +112,22 @@ class Client::Implementation {
       return;
     }
     next_reload_time = duty_cycle.get_time() + kConfigReloadInterval;
+    report_refusal();
     try {
       core.set_seed_addresses(load_client_config(cluster_directory).interface_cards);
     } catch (const std::runtime_error&) {
       return;  // The previous addresses may still answer.
+    }
+  }
+
+  /// A connected client learns of a refusal only if it had no session during the finalization. Its
+  /// packets then fail as without a cluster, and poll() has no other way to say why.
+  void report_refusal() {
+    const ProtocolVersion version = core.get_refused_version();
+    if (std::exchange(reported_version, version) != version && version != 0 &&
+        core.is_connected()) {
+      std::fprintf(stderr, "flowring: warning: %s\n",
+                   format_protocol_mismatch(version, get_supported_protocols()).c_str());
     }
   }
 
@@ -132,6 +154,7 @@ class Client::Implementation {
 
   std::filesystem::path cluster_directory;
   TimePoint next_reload_time = TimePoint::min();
+  ProtocolVersion reported_version = 0;
   std::chrono::milliseconds connect_timeout;
   Transport transport;
   ClientCore core;
@@ -155,8 +178,13 @@ Client::Client(const std::filesystem::path& cluster_directory, const ClientOptio
       cluster_directory, make_transport_config(cluster_directory, config, steering), config,
       options, steering);
   const ClientCore& core = implementation_->core;
-  if (!implementation_->wait_until(compute_deadline(options.connect_timeout),
-                                   [&] { return core.is_connected(); })) {
+  implementation_->wait_until(compute_deadline(options.connect_timeout), [&] {
+    return core.is_connected() || core.get_refused_version() != 0;
+  });
+  if (const ProtocolVersion version = core.get_refused_version(); version != 0) {
+    throw std::runtime_error(format_protocol_mismatch(version, get_supported_protocols()));
+  }
+  if (!core.is_connected()) {
     const NodeAddress& address = config.interface_cards.front();
     throw std::runtime_error(fmt::format(
         "no interface card answered within {} ms (tried {}, starting with {} port {}): the "

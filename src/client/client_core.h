@@ -28,6 +28,7 @@ struct ClientCoreConfig {
   std::optional<EmbeddedCardConfig> embedded_card{};
   /// See FragmentTracker. It also seeds the PacketNumbers, so each client needs its own.
   std::uint64_t nonce_seed = 0;
+  ClientIdentity identity{};
 };
 
 /// The I/O-free part of Client, which documents the methods that they share.
@@ -45,6 +46,7 @@ class ClientCore final : public StateMachine,
   /// Returns whether every available interface card has answered.
   bool is_fully_connected() const { return !directory_.has_missing_card(); }
   bool has_usable_card() const { return directory_.has_usable_card(); }
+  ProtocolVersion get_refused_version() const { return directory_.get_refused_version(); }
   void set_seed_addresses(const std::vector<NodeAddress>& addresses) {
     directory_.set_seed_addresses(addresses);
   }

@@ -40,6 +40,7 @@ StateChange ClusterState::apply_entry(std::string_view entry_bytes,
   check_log_field(entry.ParseFromArray(entry_bytes.data(), static_cast<int>(entry_bytes.size())),
                   "entry encoding");
   check_continuity(entry);
+  check_protocol_version(entry.protocol_version());
 
   // Decode everything first, so that a malformed entry changes nothing.
   const bool is_start = entry.has_start();
@@ -82,6 +83,11 @@ StateChange ClusterState::apply_entry(std::string_view entry_bytes,
   change.has_policy_change =
       entry.has_staged_policy() || entry.activates_policy() || entry.discards_staged_policy();
   change.has_settings_change = !entry.settings().empty();
+  if (entry.protocol_version() > protocol_version_) {
+    previous_protocol_version_ = std::exchange(protocol_version_, entry.protocol_version());
+    protocol_activation_version_ = version_;
+    change.has_settings_change = true;
+  }
   for (Member& member : updated_members) {
     check_member_update(member, members_);
     if (find_member(member.node_id) == nullptr) {
@@ -140,6 +146,14 @@ void ClusterState::check_continuity(const proto::LogEntry& entry) const {
   }
   if (entry.has_start() || version_ == 0) {
     check_partition_count(entry.start().partition_count(), get_partition_count());
+  }
+}
+
+void ClusterState::check_protocol_version(std::uint32_t protocol_version) const {
+  check_log_field(protocol_version <= UINT16_MAX, "protocol_version");
+  if (protocol_version > supported_protocols_.max) {
+    throw UnsupportedProtocolError(
+        format_protocol_mismatch(protocol_version, supported_protocols_));
   }
 }
 

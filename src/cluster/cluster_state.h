@@ -60,13 +60,19 @@ struct StateChange {
   std::vector<PartitionRange> partitions;
   bool has_member_change = false;
   bool has_policy_change = false;
-  bool has_settings_change = false;
+  bool has_settings_change = false;  ///< Also for a new protocol version.
 };
 
 /// An entry or snapshot is malformed or belongs to another history. The state is unchanged.
 class LogError : public std::runtime_error {
  public:
   using std::runtime_error::runtime_error;
+};
+
+/// The log has a later protocol version than this release supports.
+class UnsupportedProtocolError : public LogError {
+ public:
+  using LogError::LogError;
 };
 
 namespace proto {
@@ -80,6 +86,11 @@ class ClusterState {
   /// Receives the sets of a policy that is about to become active. If it throws, the state stays
   /// unchanged.
   using ActivationCheck = std::function<void(const StoredSets&)>;
+
+  ClusterState() = default;
+  /// The state refuses log data after the activation of a version above `supported_protocols`.
+  explicit ClusterState(ProtocolRange supported_protocols)
+      : supported_protocols_(supported_protocols) {}
 
   RingVersion get_version() const { return version_; }
   /// Random, and fixed by the first entry.
@@ -95,6 +106,15 @@ class ClusterState {
   CardId get_first_controller_id() const { return first_controller_id_; }
   /// The latest ones, oldest first.
   const std::vector<EarlierStart>& get_earlier_starts() const { return earlier_starts_; }
+
+  /// The active one, which every live member supports. It never decreases.
+  ProtocolVersion get_protocol_version() const { return protocol_version_; }
+  /// Returns the one under which a live member built a message with `ring_version`, which is from 1
+  /// to get_version().
+  ProtocolVersion get_protocol_version_at(RingVersion ring_version) const {
+    return ring_version >= protocol_activation_version_ ? protocol_version_
+                                                        : previous_protocol_version_;
+  }
 
   /// 0 before the first entry, and constant afterwards.
   std::uint32_t get_partition_count() const { return assignments_.get_partition_count(); }
@@ -157,6 +177,7 @@ class ClusterState {
 
  private:
   void check_continuity(const proto::LogEntry& entry) const;
+  void check_protocol_version(std::uint32_t protocol_version) const;
   void store_member(Member member);
   /// Call before `member` leaves the table. Has no effect unless an operator is removing its card.
   void record_removal(const Member& member);
@@ -184,6 +205,10 @@ class ClusterState {
   VersionedPolicy active_policy_;
   VersionedPolicy staged_policy_;
   std::vector<DevicePath> device_paths_{kUnnamedDevicePath};
+  ProtocolRange supported_protocols_ = get_supported_protocols();
+  ProtocolVersion protocol_version_ = kFirstProtocolVersion;
+  ProtocolVersion previous_protocol_version_ = kFirstProtocolVersion;
+  RingVersion protocol_activation_version_ = 0;
 };
 
 }  // namespace flowring

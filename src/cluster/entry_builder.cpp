@@ -12,7 +12,7 @@ bool EntryBuilder::is_empty() const {
   return !start_generation_ && updated_nodes_.empty() && removed_nodes_.empty() && steps_.empty() &&
          added_device_paths_.empty() && !tokens_ && !settings_ && !staged_policy_ &&
          !activates_policy_ && !discards_staged_policy_ && commands_.empty() &&
-         highest_reserved_card_id_ == 0;
+         highest_reserved_card_id_ == 0 && protocol_version_ == state_.get_protocol_version();
 }
 
 void EntryBuilder::start_cluster(std::uint64_t generation, std::uint32_t partition_count,
@@ -95,6 +95,11 @@ void EntryBuilder::set_tokens(std::vector<Token> tokens, std::uint64_t ring_inpu
   ring_input_hash_ = ring_input_hash;
 }
 
+void EntryBuilder::activate_protocol_version(ProtocolVersion version) {
+  FLOWRING_CHECK(version >= protocol_version_);
+  protocol_version_ = version;
+}
+
 void EntryBuilder::add_device_path(const DevicePath& path) {
   const std::vector<DevicePath>& paths = state_.get_device_paths();
   if (paths.size() + added_device_paths_.size() <= kMaxDevicePathId &&
@@ -127,6 +132,13 @@ std::string EntryBuilder::serialize_entry(const EntryAnnotation& annotation) con
   entry.set_version(get_version());
   entry.set_previous_history_hash(state_.get_history_hash());
   entry.set_author(author_);
+  if (protocol_version_ != state_.get_protocol_version()) {
+    for (const Member& member : get_members().get_all_members()) {
+      FLOWRING_CHECK(member.state == MemberState::kDead ||
+                     member.protocols.contains(protocol_version_));
+    }
+    entry.set_protocol_version(protocol_version_);
+  }
   entry.set_keeps_leader(keeps_leader_);
   *entry.mutable_annotation() = encode_annotation(annotation);
   std::span<const Token> old_tokens = state_.get_tokens();
@@ -146,7 +158,7 @@ std::string EntryBuilder::serialize_entry(const EntryAnnotation& annotation) con
     *entry.mutable_ring_change() = encode_ring_change(old_tokens, *tokens_, ring_input_hash_);
   }
   if (settings_) {
-    *entry.mutable_settings() = encode_settings(*settings_);
+    *entry.mutable_settings() = encode_settings(*settings_, protocol_version_);
   }
   if (staged_policy_) {
     const auto& active_text = state_.get_active_policy().text;

@@ -24,6 +24,8 @@ class EntryBuilder {
   bool has_member_update() const { return !updated_nodes_.empty(); }
   bool has_step(PartitionId partition) const { return !has_step_.empty() && has_step_[partition]; }
   bool is_empty() const;
+  /// Returns the one that is active after this entry.
+  ProtocolVersion get_protocol_version() const { return protocol_version_; }
 
   /// Discards all members, tokens and assignments. Must be the first change.
   void start_cluster(std::uint64_t generation, std::uint32_t partition_count,
@@ -38,6 +40,8 @@ class EntryBuilder {
   /// the members that it depends on first.
   void add_step(const PartitionStep& step);
   void set_tokens(std::vector<Token> tokens, std::uint64_t ring_input_hash);
+  /// Requires that `version` is not below the active one, and that every live member supports it.
+  void activate_protocol_version(ProtocolVersion version);
   void set_settings(const Settings& settings) { settings_ = settings; }
   void stage_policy(std::string text, StoredSets sets = {}) {
     staged_policy_ = std::move(text);
@@ -80,6 +84,7 @@ class EntryBuilder {
   bool discards_staged_policy_ = false;
   std::vector<CommandRecord> commands_;
   CardId highest_reserved_card_id_ = 0;
+  ProtocolVersion protocol_version_ = state_.get_protocol_version();
 };
 
 }  // namespace flowring

@@ -4,11 +4,10 @@
 #include <array>
 #include <cstdint>
 #include <span>
-#include <string>
-#include <string_view>
 
 #include "base/clock.h"
 #include "base/device_path.h"
+#include "base/fixed_string.h"
 #include "conntrack/record_summary.h"
 #include "flowring/verdict.h"
 #include "ring/ring.h"
@@ -22,21 +21,9 @@ namespace flowring {
 /// A card removes the link of a reader that has been silent for this long.
 inline constexpr Duration kReaderTimeout = std::chrono::seconds(10);
 
-/// A string that is truncated or padded with zeros to `kSize` bytes.
-template <std::size_t kSize>
-struct FixedString {
-  FixedString() = default;
-  explicit FixedString(std::string_view text) { text.copy(characters.data(), kSize); }
-
-  std::string to_string() const {
-    return {characters.begin(), std::find(characters.begin(), characters.end(), '\0')};
-  }
-
-  std::array<char, kSize> characters{};
-};
-
 /// kCardListRequest, to an interface card, and its reply kCardList, which CardAddress values
 /// follow: the service cards that are not dead among one page of the members.
+/// This is a reader's handshake, so its layout belongs to kTransportVersion.
 struct CardListHeader {
   MessageHeader header;
   /// Request: the version of the reader's list. Reply: the card's version; if equal, no cards
@@ -47,6 +34,9 @@ struct CardListHeader {
   NodeId previous_node_id = kNoNode;
   /// Returned unchanged.
   std::uint64_t request_id = 0;
+  /// In a reply: the active one.
+  ProtocolVersion protocol_version = 0;
+  std::array<std::uint16_t, 3> reserved{};
 };
 
 struct CardAddress {

@@ -51,6 +51,17 @@ std::uint64_t compute_stable_hash(std::string_view bytes) {
   return crc.checksum();
 }
 
+proto::ProtocolRange encode_protocol_range(ProtocolRange range) {
+  proto::ProtocolRange message;
+  message.set_min(range.min);
+  message.set_max(range.max);
+  return message;
+}
+
+ProtocolRange decode_protocol_range(const proto::ProtocolRange& message) {
+  return {static_cast<ProtocolVersion>(message.min()), static_cast<ProtocolVersion>(message.max())};
+}
+
 proto::Member encode_member(const Member& member) {
   proto::Member message;
   message.set_node_id(member.node_id);
@@ -71,6 +82,7 @@ proto::Member encode_member(const Member& member) {
   message.set_replaces_lost_card(member.replaces_lost_card);
   message.set_suspicion_cause(static_cast<std::uint32_t>(member.suspicion_cause));
   message.set_failure_domain(member.failure_domain);
+  *message.mutable_protocols() = encode_protocol_range(member.protocols);
   return message;
 }
 
@@ -108,6 +120,7 @@ Member decode_member(const proto::Member& message) {
       .replaces_lost_card = message.replaces_lost_card(),
       .suspicion_cause = static_cast<SuspicionCause>(message.suspicion_cause()),
       .failure_domain = message.failure_domain(),
+      .protocols = decode_protocol_range(message.protocols()),
   };
 }
 
@@ -185,9 +198,9 @@ DevicePath decode_device_path(const proto::DevicePath& message) {
   }
 }
 
-SettingMessages encode_settings(const Settings& settings) {
+SettingMessages encode_settings(const Settings& settings, ProtocolVersion protocol_version) {
   SettingMessages messages;
-  for (const auto& [name, value] : get_setting_values(settings)) {
+  for (const auto& [name, value] : get_setting_values(settings, protocol_version)) {
     proto::Setting* message = messages.Add();
     message->set_name(name);
     message->set_value(value);

@@ -24,6 +24,9 @@ void check_partition_count(std::uint32_t partition_count, std::uint32_t current_
 /// Returns a hash that is the same in every build.
 std::uint64_t compute_stable_hash(std::string_view bytes);
 
+proto::ProtocolRange encode_protocol_range(ProtocolRange range);
+ProtocolRange decode_protocol_range(const proto::ProtocolRange& message);
+
 proto::Member encode_member(const Member& member);
 Member decode_member(const proto::Member& message);
 
@@ -41,7 +44,8 @@ EarlierStartMessages encode_earlier_starts(std::span<const EarlierStart> starts)
 std::vector<EarlierStart> decode_earlier_starts(const EarlierStartMessages& messages);
 
 using SettingMessages = google::protobuf::RepeatedPtrField<proto::Setting>;
-SettingMessages encode_settings(const Settings& settings);
+/// Omits the settings that `protocol_version` lacks.
+SettingMessages encode_settings(const Settings& settings, ProtocolVersion protocol_version);
 Settings decode_settings(const SettingMessages& messages);
 
 using StoredSetMessages = google::protobuf::RepeatedPtrField<proto::StoredSet>;

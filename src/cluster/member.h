@@ -64,6 +64,8 @@ struct Member {
   SuspicionCause suspicion_cause = SuspicionCause::kUnspecified;
   /// Empty if the host is its own failure domain. The log keeps it equal for a host's members.
   std::string failure_domain = {};
+  /// Those of its release. Both are 0 if a release up to 0.3.0 wrote the entry.
+  ProtocolRange protocols = {};
 
   const std::string& get_failure_domain() const {
     return failure_domain.empty() ? address.host : failure_domain;

@@ -160,7 +160,8 @@ class MemberAgent::Implementation {
 };
 
 MemberAgent::MemberAgent(MemberConfig config, MessageSink& sink, Listener& listener)
-    : config_(std::move(config)),
+    : state_(config.protocols),
+      config_(std::move(config)),
       implementation_(std::make_unique<Implementation>(*this, sink, listener)) {}
 
 MemberAgent::~MemberAgent() = default;

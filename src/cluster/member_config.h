@@ -33,6 +33,7 @@ struct MemberConfig {
   std::uint64_t expected_cluster_id = 0;
   /// If not 0, the start whose options this process has. No other admits it.
   std::uint64_t expected_generation = 0;
+  ProtocolRange protocols = get_supported_protocols();
 };
 
 /// Returns the active member that `config` describes.
@@ -40,6 +41,7 @@ inline Member make_member(const MemberConfig& config) {
   Member member{config.node_id, config.card_id, config.role,        config.address,
                 config.pid,     config.weight,  config.record_limit};
   member.failure_domain = config.failure_domain;
+  member.protocols = config.protocols;
   return member;
 }
 

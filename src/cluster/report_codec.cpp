@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "cluster/log_codec.h"
+
 namespace flowring {
 namespace {
 
@@ -73,6 +75,13 @@ proto::CardStatistics encode_statistics(const CardStatistics& statistics) {
   }
   *message.mutable_recent_verdict_counts() =
       encode_verdict_counts(statistics.recent_verdict_counts);
+  for (const ClientIdentity& client : statistics.clients) {
+    proto::ClientIdentity& item = *message.add_clients();
+    *item.mutable_protocols() = encode_protocol_range(client.protocols);
+    item.set_pid(client.pid);
+    item.set_host(client.host.to_string());
+    item.set_program(client.program.to_string());
+  }
   if (!statistics.is_detailed) {
     return message;
   }
@@ -110,6 +119,11 @@ CardStatistics decode_statistics(const proto::CardStatistics& message) {
   for (const proto::PartitionLoad& load : message.hottest_partitions()) {
     statistics.hottest_partitions.push_back(
         {load.partition(), load.packets_per_second(), load.connection()});
+  }
+  for (const proto::ClientIdentity& client : message.clients()) {
+    statistics.clients.push_back({decode_protocol_range(client.protocols()), client.pid(),
+                                  decltype(ClientIdentity::host)(client.host()),
+                                  decltype(ClientIdentity::program)(client.program())});
   }
   statistics.cpu_seconds = message.cpu_seconds();
   statistics.resident_bytes = message.resident_bytes();

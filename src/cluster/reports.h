@@ -9,6 +9,7 @@
 #include "base/partition.h"
 #include "cluster/assignment.h"
 #include "flowring/verdict.h"
+#include "wire/client_handshake.h"
 
 namespace flowring {
 
@@ -102,6 +103,9 @@ struct CardStatistics {
   /// An interface card's verdicts of the last kRecentDuration. A heartbeat has them only if one
   /// is a failure.
   std::map<Verdict, std::uint64_t> recent_verdict_counts;
+  /// The processes that have a session with an interface card, those of the oldest release first.
+  /// A heartbeat has only those that are older than the card.
+  std::vector<ClientIdentity> clients;
 
   // The remaining fields are sent only if `is_detailed`, and need not be filled otherwise.
   double cpu_seconds = 0;

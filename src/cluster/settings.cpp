@@ -29,6 +29,9 @@ struct SettingDefinition {
   std::uint64_t max_value;
   std::string_view description;
   std::uint64_t min_value = 1;
+  /// Use since_protocol_version() for a new setting. Until that version is active, the log omits
+  /// the setting and it has its default value, which must keep the earlier behavior.
+  ProtocolVersion first_protocol_version = kFirstProtocolVersion;
 };
 
 constexpr auto kDefinitions = std::to_array<SettingDefinition>({
@@ -240,13 +243,16 @@ void check_consistency(const Settings& settings) {
 
 }  // namespace
 
-std::vector<SettingDescription> describe_settings(const Settings& settings) {
+std::vector<SettingDescription> describe_settings(const Settings& settings,
+                                                  ProtocolVersion protocol_version) {
   std::vector<SettingDescription> descriptions;
   descriptions.reserve(kDefinitions.size() + settings.timeouts.port_overrides.size());
   for (const SettingDefinition& definition : kDefinitions) {
-    descriptions.push_back({std::string(definition.name),
-                            std::visit(FieldReader{settings}, definition.field),
-                            std::string(definition.description)});
+    if (definition.first_protocol_version <= protocol_version) {
+      descriptions.push_back({std::string(definition.name),
+                              std::visit(FieldReader{settings}, definition.field),
+                              std::string(definition.description)});
+    }
   }
   for (const PortTimeout& timeout : settings.timeouts.port_overrides) {
     descriptions.push_back({format_port_setting_name(timeout), timeout.timeout_ms,
@@ -255,12 +261,23 @@ std::vector<SettingDescription> describe_settings(const Settings& settings) {
   return descriptions;
 }
 
-SettingValues get_setting_values(const Settings& settings) {
+SettingValues get_setting_values(const Settings& settings, ProtocolVersion protocol_version) {
   SettingValues values;
-  for (const SettingDescription& setting : describe_settings(settings)) {
+  for (const SettingDescription& setting : describe_settings(settings, protocol_version)) {
     values[setting.name] = std::to_string(setting.value);
   }
   return values;
+}
+
+void check_settings_are_active(const SettingValues& values, ProtocolVersion protocol_version) {
+  for (const SettingDefinition& definition : kDefinitions) {
+    if (definition.first_protocol_version > protocol_version &&
+        values.contains(std::string(definition.name))) {
+      throw std::invalid_argument(fmt::format(
+          "{} needs protocol version {}, but {} is active: first run `flowring upgrade finalize`",
+          definition.name, definition.first_protocol_version, protocol_version));
+    }
+  }
 }
 
 void set_setting_value(Settings& settings, const std::string& name, const std::string& value_text) {

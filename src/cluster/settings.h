@@ -8,6 +8,7 @@
 
 #include "base/clock.h"
 #include "conntrack/timeouts.h"
+#include "wire/protocol_version.h"
 
 namespace flowring {
 
@@ -49,11 +50,16 @@ struct SettingDescription {
   std::string description;
 };
 
-/// Returns every setting, per-port timeouts included.
-std::vector<SettingDescription> describe_settings(const Settings& settings);
+/// Returns every setting that `protocol_version` has, per-port timeouts included.
+std::vector<SettingDescription> describe_settings(
+    const Settings& settings, ProtocolVersion protocol_version = get_supported_protocols().max);
 
 /// Returns the values from which apply_setting_values() rebuilds `settings`.
-SettingValues get_setting_values(const Settings& settings);
+SettingValues get_setting_values(const Settings& settings,
+                                 ProtocolVersion protocol_version = get_supported_protocols().max);
+
+/// Throws std::invalid_argument if `values` names a setting of a version after `protocol_version`.
+void check_settings_are_active(const SettingValues& values, ProtocolVersion protocol_version);
 
 /// Sets one value, without checking it against the others. A per-port timeout has a name such as
 /// "udp_port_5060_timeout_ms", and the value 0 removes it. Throws std::invalid_argument.

@@ -154,7 +154,8 @@ StateChange compare_states(const ClusterState& old_state, const ClusterState& ne
   StateChange change;
   change.has_member_change = old_state.get_members() != new_state.get_members() ||
                              old_state.get_embedded_members() != new_state.get_embedded_members();
-  change.has_settings_change = old_state.get_settings() != new_state.get_settings();
+  change.has_settings_change = old_state.get_settings() != new_state.get_settings() ||
+                               old_state.get_protocol_version() != new_state.get_protocol_version();
   change.has_policy_change =
       old_state.get_active_policy().version != new_state.get_active_policy().version ||
       old_state.get_staged_policy().version != new_state.get_staged_policy().version;
@@ -188,7 +189,7 @@ std::string ClusterState::serialize_snapshot() const {
   }
   snapshot.mutable_removed_card_ids()->Assign(removed_card_ids_.begin(), removed_card_ids_.end());
   *snapshot.mutable_ring() = encode_ring_change({}, tokens_, ring_input_hash_);
-  *snapshot.mutable_settings() = encode_settings(settings_);
+  *snapshot.mutable_settings() = encode_settings(settings_, protocol_version_);
   *snapshot.mutable_active_policy() = encode_policy(active_policy_);
   *snapshot.mutable_staged_policy() = encode_policy(staged_policy_);
   for (const DevicePath& path : std::span(device_paths_).subspan(1)) {
@@ -208,6 +209,9 @@ std::string ClusterState::serialize_snapshot() const {
   proto::Snapshot prefix;
   *prefix.mutable_annotation() = encode_annotation(annotation_);
   prefix.set_highest_card_id(highest_card_id_);
+  prefix.set_protocol_version(protocol_version_);
+  prefix.set_protocol_activation_version(protocol_activation_version_);
+  prefix.set_previous_protocol_version(previous_protocol_version_);
   for (const CommandRecord& record : command_history_.get_records()) {
     *prefix.add_commands() = encode_command_record(record);
   }
@@ -234,8 +238,14 @@ StateChange ClusterState::apply_snapshot(std::string_view snapshot_bytes,
         "snapshot version={} of cluster_id={:x} does not follow version={} of cluster_id={:x}",
         snapshot.version(), snapshot.cluster_id(), version_, cluster_id_));
   }
+  check_protocol_version(snapshot.protocol_version());
 
-  ClusterState state;
+  ClusterState state(supported_protocols_);
+  if (snapshot.protocol_version() != 0) {
+    state.protocol_version_ = snapshot.protocol_version();
+    state.protocol_activation_version_ = snapshot.protocol_activation_version();
+    state.previous_protocol_version_ = snapshot.previous_protocol_version();
+  }
   state.version_ = snapshot.version();
   state.cluster_id_ = snapshot.cluster_id();
   state.history_hash_ = snapshot.history_hash();

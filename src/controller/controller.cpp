@@ -237,7 +237,7 @@ class Controller::Implementation {
       failure_detector_->handle_message(sender, message, now);
     }
     if (message.has_heartbeat()) {
-      send_heartbeat_reply(sender, find_removal_reason(sender, message), now);
+      send_heartbeat_reply(sender, find_removal_reason(sender, message, now), now);
       if (message.heartbeat().is_seeking_leader() || state_.get_staged_policy().version != 0) {
         request_paced_decision();
       }
@@ -255,7 +255,15 @@ class Controller::Implementation {
     }
   }
 
-  std::string find_removal_reason(NodeId sender, const proto::ControlMessage& heartbeat) const {
+  std::string find_removal_reason(NodeId sender, const proto::ControlMessage& heartbeat,
+                                  TimePoint now) const {
+    if (const std::optional<Member>& joiner = peers_.get_record(sender).join_request;
+        joiner && !context_.is_started()) {
+      const ProtocolVersion version = select_start_protocol_version(config_, state_);
+      if (!joiner->protocols.contains(version) && start_guard_.allows_start(now)) {
+        return format_protocol_mismatch(version, joiner->protocols);
+      }
+    }
     if (!is_leader() || heartbeat.ring_version() > state_.get_version()) {
       return {};
     }
@@ -424,10 +432,21 @@ class Controller::Implementation {
     }
   }
 
+  /// The store may be a backup from before a finalization, so the controller keeps running.
+  bool check_protocol_support() {
+    const ProtocolVersion version = state_.get_protocol_version();
+    const bool is_supported = config_.member.protocols.contains(version);
+    if (!is_supported && std::exchange(reported_protocol_version_, version) != version) {
+      listener_.handle_event({ControllerEvent::Severity::kError,
+                              format_protocol_mismatch(version, config_.member.protocols)});
+    }
+    return is_supported;
+  }
+
   void add_takeover(EntryBuilder& builder, TimePoint now) {
     const Member* self = state_.find_member(config_.member.node_id);
     const Member* predecessor = state_.find_card(config_.member.card_id);
-    if ((self != nullptr && self->state == MemberState::kDead) ||
+    if (!check_protocol_support() || (self != nullptr && self->state == MemberState::kDead) ||
         (predecessor != nullptr && predecessor->role != MemberRole::kController) ||
         !election_.should_take_over(admin_queue_.list_stopped_nodes(now), now)) {
       return;
@@ -471,7 +490,7 @@ class Controller::Implementation {
   MessageSink& sink_;
   Listener& listener_;
 
-  ClusterState state_;
+  ClusterState state_{config_.member.protocols};
   ControlChannel channel_{sink_, state_};
   LogReplicator replicator_{
       config_.member.node_id, state_, sink_, channel_,
@@ -507,6 +526,7 @@ class Controller::Implementation {
   DevicePathRequests device_path_requests_;
 
   bool has_untransmitted_entry_ = false;
+  ProtocolVersion reported_protocol_version_ = 0;
   TimePoint decision_time_ = TimePoint::min();
   /// The earliest time for an entry that is not a failover.
   TimePoint paced_entry_time_ = TimePoint::min();

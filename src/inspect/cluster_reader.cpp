@@ -90,6 +90,10 @@ void ClusterReader::handle_card_list(ByteReader reader, TimePoint now) {
       reply->list_version < std::max<std::uint64_t>(next_list_version_, 1)) {
     return;
   }
+  if (!get_supported_protocols().contains(reply->protocol_version)) {
+    throw std::runtime_error(
+        format_protocol_mismatch(reply->protocol_version, get_supported_protocols()));
+  }
   ++request_id_;
   is_reply_awaited_ = false;
   const bool is_last_page = reply->previous_node_id == kNoNode;

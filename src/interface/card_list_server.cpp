@@ -46,7 +46,8 @@ bool CardListServer::handle_request(const InboundMessage& message, TimePoint now
   const CardListHeader reply{{.type = MessageType::kCardList},
                              state_.get_version(),
                              cards.size() == kCardsPerPage ? cards.back().node_id : kNoNode,
-                             request->request_id};
+                             request->request_id,
+                             state_.get_protocol_version()};
   sink_.send_message(message.sender, Channel::kControl,
                      {to_bytes(reply), std::as_bytes(std::span(cards))});
   return true;

@@ -1,6 +1,7 @@
 #include "interface/client_sessions.h"
 
 #include <algorithm>
+#include <set>
 
 #include "wire/peer_clock.h"
 
@@ -33,14 +34,28 @@ void ClientSessions::publish_view(const ClusterView& view, RingVersion ring_vers
     return;
   }
   encoded_view_ = std::move(encoded_view);
+  protocol_version_ = view.protocol_version;
+  for (std::size_t index = 0; index < sessions_.size(); ++index) {
+    if (sessions_[index].client != kNoNode &&
+        !identities_[index].protocols.contains(protocol_version_)) {
+      disconnect_client(sessions_[index].client);  // It then sends a hello, and learns why.
+    }
+  }
   for (const auto& [client, session_index] : indexes_by_client_) {
     sessions_[session_index].needs_view = true;
     mark_busy(session_index);
   }
 }
 
-void ClientSessions::open_session(NodeId client, std::uint32_t session_id, TimePoint now) {
+void ClientSessions::open_session(NodeId client, std::uint32_t session_id, TimePoint now,
+                                  const ClientIdentity& identity) {
   close_session(client);
+  if (protocol_version_ != 0 && !identity.protocols.contains(protocol_version_)) {
+    ++refused_session_count_;
+    sink_.send_message(client, Channel::kData,
+                       {to_bytes(ProtocolRefusal{.active_version = protocol_version_})});
+    return;
+  }
   if (indexes_by_client_.size() == kMaxSessionCount && !evict_idle_session(now)) {
     ++refused_session_count_;
     return;
@@ -48,10 +63,12 @@ void ClientSessions::open_session(NodeId client, std::uint32_t session_id, TimeP
   if (free_indexes_.empty()) {
     free_indexes_.push_back(static_cast<std::uint32_t>(sessions_.size()));
     sessions_.emplace_back();
+    identities_.emplace_back();
   }
   const std::uint32_t session_index = free_indexes_.back();
   free_indexes_.pop_back();
   indexes_by_client_[client] = session_index;
+  identities_[session_index] = identity;
   Session& session = sessions_[session_index];
   session.client = client;
   session.session_id = session_id;
@@ -216,8 +233,23 @@ void ClientSessions::close_idle_sessions(TimePoint now) {
   }
 }
 
+std::vector<ClientIdentity> ClientSessions::list_clients(bool is_detailed) const {
+  constexpr std::size_t kMaxClientCount = 256;
+  const ProtocolVersion own_version = get_supported_protocols().max;
+  std::set<ClientIdentity> clients;
+  for (const auto& [client, session_index] : indexes_by_client_) {
+    if (is_detailed || identities_[session_index].protocols.max < own_version) {
+      clients.insert(identities_[session_index]);
+    }
+  }
+  std::vector<ClientIdentity> oldest_clients(clients.begin(), clients.end());
+  oldest_clients.resize(std::min(clients.size(), kMaxClientCount));
+  return oldest_clients;
+}
+
 void ClientSessions::fill_statistics(CardStatistics& statistics, TimePoint now) {
   verdict_counts_.fill_statistics(statistics, now);
+  statistics.clients = list_clients(statistics.is_detailed);
   if (!statistics.is_detailed) {
     return;
   }

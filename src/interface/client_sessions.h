@@ -25,12 +25,15 @@ class ClientSessions final : public VerdictSink {
 
   explicit ClientSessions(MessageSink& sink) : sink_(sink) {}
 
-  /// Sends `view` to every client, unless it is unchanged.
+  /// Sends `view` to every client, unless it is unchanged. A client that does not support its
+  /// protocol version loses its link.
   void publish_view(const ClusterView& view, RingVersion ring_version);
 
   /// Replaces the session of `client`. At kMaxSessionCount, a new client evicts the longest idle
-  /// one. If none is idle, it gets no answer.
-  void open_session(NodeId client, std::uint32_t session_id, TimePoint now);
+  /// one. If none is idle, it gets no answer. One that does not support the view's protocol version
+  /// gets kProtocolRefusal.
+  void open_session(NodeId client, std::uint32_t session_id, TimePoint now,
+                    const ClientIdentity& identity = {});
   /// Has no effect on a session after `max_session_id`.
   void close_session(NodeId client, std::uint32_t max_session_id = UINT32_MAX);
 
@@ -86,6 +89,7 @@ class ClientSessions final : public VerdictSink {
   };
 
   void mark_busy(std::uint32_t session_index);
+  std::vector<ClientIdentity> list_clients(bool is_detailed) const;
   void disconnect_client(NodeId client);
   bool evict_idle_session(TimePoint now);
   bool send_session_output(Session& session, TimePoint now);
@@ -106,6 +110,9 @@ class ClientSessions final : public VerdictSink {
   std::uint64_t ignored_batch_count_ = 0;
   std::uint64_t refused_session_count_ = 0;
   VerdictCounts verdict_counts_;
+  /// By session index.
+  std::vector<ClientIdentity> identities_;
+  ProtocolVersion protocol_version_ = 0;  ///< 0 before the first view.
 };
 
 }  // namespace flowring

@@ -60,13 +60,13 @@ bool InterfaceCard::handle_message(const InboundMessage& message, TimePoint now)
 }
 
 bool InterfaceCard::handle_client_message(const InboundMessage& message, TimePoint now) {
-  const auto* header = ByteReader(message.bytes).read_value<ClientHeader>();
   switch (ByteReader(message.bytes).read_value<MessageHeader>()->type) {
     case MessageType::kClientHello:
-      if (header != nullptr) {
-        sessions_.open_session(message.sender, header->session_id, now);
+      if (const auto* hello = ByteReader(message.bytes).read_value<ClientHello>()) {
+        sessions_.open_session(message.sender, hello->session_id, now, hello->identity);
+        return true;
       }
-      return header != nullptr;
+      return false;
     case MessageType::kClientPackets:
       return visit_client_batches(message.bytes, [&](const ClientHeader& batch, auto descriptors) {
         driver_.get_slow_link_monitor().record_client_batch(batch.count,

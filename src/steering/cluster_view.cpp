@@ -28,7 +28,8 @@ ClusterView make_cluster_view(const MemberAgent& agent) {
                    {},
                    state.get_cluster_id(),
                    agent.get_config().controller_addresses,
-                   state.get_settings().tcp_pickup_duration != Duration::zero()};
+                   state.get_settings().tcp_pickup_duration != Duration::zero(),
+                   state.get_protocol_version()};
   for (const auto& [card_id, member] : members) {
     view.cards.push_back({member->node_id, member->address, get_card_status(*member)});
   }

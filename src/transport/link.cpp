@@ -58,9 +58,9 @@ void LinkContext::log_warning(Warning kind, const std::string& text) {
 
 void LinkContext::log_version_mismatch(const std::string& source, std::uint16_t version) {
   log_warning(Warning::kVersion,
-              fmt::format("{} uses wire protocol version {}, but this process uses version {}; "
+              fmt::format("{} uses transport version {}, but this process uses version {}; "
                           "run the same Flowring release on both",
-                          source, version, kWireProtocolVersion));
+                          source, version, kTransportVersion));
 }
 
 bool LinkContext::has_pending_event(NodeId peer) const {

@@ -11,7 +11,8 @@ struct EncodedView {
   Duration suspicion_timeout;
   Duration max_hold;
   std::uint32_t card_count;
-  std::uint32_t is_pickup_enabled;
+  std::uint16_t is_pickup_enabled;
+  ProtocolVersion protocol_version;
   std::uint64_t cluster_id;
 };
 
@@ -53,9 +54,12 @@ std::vector<std::byte> encode_cluster_view(const ClusterView& view) {
                      static_cast<std::uint16_t>(address.ip_address.size()), status, 0});
     text += address.host + address.ip_address;
   }
-  const EncodedView header{view.suspicion_timeout, view.max_hold,
+  const EncodedView header{view.suspicion_timeout,
+                           view.max_hold,
                            static_cast<std::uint32_t>(cards.size()),
-                           view.is_pickup_enabled ? 1U : 0U, view.cluster_id};
+                           static_cast<std::uint16_t>(view.is_pickup_enabled),
+                           view.protocol_version,
+                           view.cluster_id};
   std::vector<std::byte> bytes;
   for (const ByteSpan part :
        {to_bytes(header), std::as_bytes(std::span(cards)), std::as_bytes(std::span(text))}) {
@@ -73,6 +77,7 @@ std::optional<ClusterView> decode_cluster_view(ByteSpan bytes) {
   }
   ClusterView view{header->suspicion_timeout, header->max_hold, {}, header->cluster_id};
   view.is_pickup_enabled = header->is_pickup_enabled != 0;
+  view.protocol_version = header->protocol_version;
   for (const EncodedCard& encoded : reader.read_array<EncodedCard>(header->card_count)) {
     ClusterView::Card card;
     card.node_id = encoded.node_id;

@@ -12,6 +12,7 @@
 #include "base/prefetch.h"
 #include "flowring/descriptor.h"
 #include "flowring/verdict.h"
+#include "wire/client_handshake.h"
 #include "wire/message.h"
 #include "wire/packet_numbers.h"
 
@@ -22,7 +23,6 @@
 
 namespace flowring {
 
-/// kClientHello: only `session_id` is used.
 /// kClientPackets: one or more batches, each this header and `count` descriptors, from 1 to 64.
 struct ClientHeader {
   /// In `header.flags`: the descriptors are Ipv6Descriptor, not Ipv4Descriptor.
@@ -164,6 +164,7 @@ struct ClusterView {
   std::vector<NodeAddress> controller_addresses = {};
   /// Settings::tcp_pickup_duration is not 0.
   bool is_pickup_enabled = false;
+  ProtocolVersion protocol_version = kMinProtocolVersion;
 
   bool operator==(const ClusterView&) const = default;
 };

@@ -7,11 +7,9 @@
 #include "base/bytes.h"
 #include "base/clock.h"
 #include "wire/node.h"
+#include "wire/protocol_version.h"
 
 namespace flowring {
-
-/// Links refuse a peer whose version differs.
-inline constexpr std::uint16_t kWireProtocolVersion = 9;
 
 /// The index of a cluster log entry. The first entry has version 1.
 using RingVersion = std::uint32_t;
@@ -32,6 +30,7 @@ enum class MessageType : std::uint8_t {
   kClientVerdicts = 19,
   kDevicePathRequest = 20,
   kDevicePathReply = 21,
+  kProtocolRefusal = 22,
 
   // Between an interface card and a service card (wire/request_messages.h).
   kRequests = 32,

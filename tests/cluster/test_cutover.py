@@ -39,10 +39,10 @@ def check_transfers(receivers):
         assert receiver.stdout.readline() == "running\n"
 
 
-def start_transfers(topology, server_role="send", subscriber_role="receive"):
+def start_transfers(topology, server_role="send", subscriber_role="receive", ip_versions=(4, 6)):
     """Returns the receivers of one transfer for each IP version."""
     receivers = []
-    for port, address in enumerate(SERVER_ADDRESSES.values(), 8000):
+    for port, address in enumerate(map(SERVER_ADDRESSES.get, ip_versions), 8000):
         server = topology.server.start_server(port, *TRANSFER_COMMAND, server_role, port)
         subscriber = topology.subscriber.start(*TRANSFER_COMMAND, subscriber_role, port, address)
         receivers.append(server if server_role == "receive" else subscriber)

@@ -66,7 +66,7 @@ def test_cluster_of_another_wire_version_gets_no_new_process(cluster):
     (cluster.directory / "host.json").write_text(json.dumps(state))
 
     for command in ("restart --rolling", "restart --crashed", "card restart 1", "card add"):
-        assert "wire protocol version 1" in cluster.run_failing(*command.split())
+        assert "transport version 1" in cluster.run_failing(*command.split())
     assert cluster.get_pids() == pids
 
     cluster.run("down")

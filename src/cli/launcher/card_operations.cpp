@@ -24,19 +24,36 @@ namespace {
 
 using nlohmann::json;
 
+/// Without a controller that answers, the new processes report a mismatch themselves.
+void check_protocol_version(const ClusterDirectory& directory) {
+  json reply;
+  try {
+    reply = directory.connect().call_any_controller("/v1/leader", {}, std::chrono::seconds(1));
+  } catch (const HttpError& /*error*/) {
+    return;
+  }
+  const ProtocolVersion version = reply.value("protocol_version", kFirstProtocolVersion);
+  // Any other controller may have an outdated log, and so too low a version.
+  if (!get_supported_protocols().contains(version) &&
+      (reply.value("leader", false) || version > get_supported_protocols().max)) {
+    throw std::runtime_error(format_protocol_mismatch(version, get_supported_protocols()));
+  }
+}
+
 /// Throws if the running processes would refuse those of this executable. A replaced controller
 /// would leave the cluster without failover.
 HostState load_compatible_host_state(const ClusterDirectory& directory) {
   directory.check_owner();
   HostState state = directory.load_host_state();
-  if (state.wire_version != kWireProtocolVersion) {
+  if (state.wire_version != kTransportVersion) {
     throw std::runtime_error(
-        fmt::format("the cluster uses wire protocol version {}, but this release uses version {}: "
+        fmt::format("the cluster uses transport version {}, but this release uses version {}: "
                     "run `down --no-wait` on every host, then `up` and `join`; that ends every "
                     "connection unless you first list them as in docs/cutover.md",
-                    state.wire_version, kWireProtocolVersion));
+                    state.wire_version, kTransportVersion));
   }
   check_directory_is_original(directory, state);
+  check_protocol_version(directory);
   return state;
 }
 

@@ -18,8 +18,8 @@ struct EtcdMember {
 
 /// What `up` or `join` decided, and later commands on this host need.
 struct HostState {
-  /// Of the release that started the processes.
-  std::uint16_t wire_version = kWireProtocolVersion;
+  /// The transport version of the release that started the processes.
+  std::uint16_t wire_version = kTransportVersion;
   /// `port` is the first port to allocate, or 0 for a random one.
   NodeAddress address;
   /// See MemberConfig.

@@ -29,6 +29,7 @@ constexpr std::initializer_list<RegisterFunction> kCommands = {
     register_policy_command,
     register_settings_command,
     register_restart_command,
+    register_upgrade_command,
     register_key_command,
     register_conntrack_command,
     register_trace_command,

@@ -104,9 +104,17 @@ struct AllocateCardIdsCommand {
   std::uint32_t count = 0;
 };
 
+/// Activates the newest protocol version of any member, or `min_protocol_version` if that is
+/// higher. Refused while a member or a client lacks it. Completes when every reachable card has
+/// applied it.
+struct FinalizeUpgradeCommand {
+  ProtocolVersion min_protocol_version = 0;
+  std::optional<FencingToken> token = {};
+};
+
 using AdminCommand =
-    std::variant<GetStatusCommand, LoadPolicyCommand, SetSettingsCommand, RemoveCardsCommand,
-                 ResumeCardsCommand, SetWeightCommand, WaitUntilBalancedCommand,
+    std::variant<GetStatusCommand, FinalizeUpgradeCommand, LoadPolicyCommand, SetSettingsCommand,
+                 RemoveCardsCommand, ResumeCardsCommand, SetWeightCommand, WaitUntilBalancedCommand,
                  AllocateCardIdsCommand, ReadBarrierCommand, SetFailureDomainCommand>;
 
 /// Chosen by the caller, and unique among its unfinished commands.
@@ -144,6 +152,7 @@ struct HotConnection {
 struct ClusterStatus {
   RingVersion ring_version = 0;
   RingVersion policy_version = 0;
+  ProtocolVersion protocol_version = 0;
   bool is_rebalancing = false;
   /// False if a candidate answers.
   bool has_leader = true;

@@ -7,6 +7,7 @@
 #include <fmt/core.h>
 
 #include "controller/admin/policy_rollout.h"
+#include "controller/admin/upgrade_finalization.h"
 #include "controller/membership/failure_domains.h"
 #include "controller/membership/removal_check.h"
 
@@ -18,15 +19,6 @@ using Completion = std::optional<AdminResult>;
 
 Completion complete_if(bool is_complete) {
   return is_complete ? Completion(std::in_place) : std::nullopt;
-}
-
-/// A heartbeat, unlike other messages, also brings the card's counts at that version.
-bool has_heartbeats_from(RingVersion version, const ControllerContext& context) {
-  const std::vector<Member>& members = context.state.get_members();
-  return std::all_of(members.begin(), members.end(), [&](const Member& member) {
-    return member.role == MemberRole::kController || !member.is_reachable() ||
-           context.peers.get_record(member.node_id).heartbeat_version >= version;
-  });
 }
 
 const Member& get_card(CardId card_id, const ClusterState& state) {
@@ -218,6 +210,7 @@ class SetSettingsOperation : public OperationBase<SetSettingsCommand> {
   std::optional<CommandScope> get_scope() const override { return CommandScope::kSettings; }
 
   bool add_changes(EntryBuilder& builder, TimePoint /*now*/) override {
+    check_settings_are_active(command_.values, state_.get_protocol_version());
     const Settings settings = apply_setting_values(
         state_.get_settings(), command_.only_raises
                                    ? select_higher_values(state_.get_settings(), command_.values)
@@ -528,6 +521,9 @@ struct OperationFactory {
   const ControllerContext& context;
 
   Result operator()(GetStatusCommand /*command*/) const { return nullptr; }
+  Result operator()(FinalizeUpgradeCommand command) const {
+    return make_finalization(command, context);
+  }
   Result operator()(LoadPolicyCommand command) const {
     return std::make_unique<LoadPolicyOperation>(std::move(command), context);
   }
@@ -558,6 +554,14 @@ struct OperationFactory {
 };
 
 }  // namespace
+
+bool has_heartbeats_from(RingVersion version, const ControllerContext& context) {
+  const std::vector<Member>& members = context.state.get_members();
+  return std::all_of(members.begin(), members.end(), [&](const Member& member) {
+    return member.role == MemberRole::kController || !member.is_reachable() ||
+           context.peers.get_record(member.node_id).heartbeat_version >= version;
+  });
+}
 
 std::unique_ptr<AdminOperation> make_admin_operation(AdminCommand command,
                                                      const ControllerContext& context) {

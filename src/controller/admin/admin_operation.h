@@ -31,6 +31,10 @@ class AdminOperation {
   virtual std::set<NodeId> list_stopped_nodes(TimePoint /*now*/) const { return {}; }
 };
 
+/// Returns whether every reachable card has sent a heartbeat at `version` or later. A heartbeat,
+/// unlike other messages, also brings the card's counts at that version.
+bool has_heartbeats_from(RingVersion version, const ControllerContext& context);
+
 /// `command` is not a GetStatusCommand. `context` must outlive the result.
 std::unique_ptr<AdminOperation> make_admin_operation(AdminCommand command,
                                                      const ControllerContext& context);

@@ -26,6 +26,7 @@ void EventReporter::handle_state_change(const StateChange& change, bool is_repla
   }
   leader_ = state_.get_leader();
   policy_version_ = state_.get_active_policy().version;
+  protocol_version_ = state_.get_protocol_version();
   lost_partition_count_ = state_.get_lost_partition_count();
 }
 
@@ -45,7 +46,9 @@ void EventReporter::report_changes(const StateChange& change) {
   if (leader_ != state_.get_leader()) {
     report_change(format_member_name(*state_.find_member(state_.get_leader())) + " is the leader");
   }
-  if (change.has_settings_change) {
+  if (protocol_version_ != state_.get_protocol_version()) {
+    report_change(fmt::format("protocol version {} is active", state_.get_protocol_version()));
+  } else if (change.has_settings_change) {
     report_change("the settings changed");
   }
   if (policy_version_ != state_.get_active_policy().version) {

@@ -35,6 +35,7 @@ class EventReporter {
   MemberTable members_;
   NodeId leader_ = kNoNode;
   RingVersion policy_version_ = 0;
+  ProtocolVersion protocol_version_ = kFirstProtocolVersion;
   std::uint64_t lost_partition_count_ = 0;
   bool is_degraded_ = false;
   bool is_rebalancing_ = false;

@@ -17,6 +17,7 @@ MemberTable collect_members(const ControllerConfig& config, const ClusterState& 
   members.update_member(make_member(config.member));
   for (const PeerRecord* joiner : peers.list_joiners(now)) {
     if (joiner->join_request->card_id != config.member.card_id &&
+        joiner->join_request->protocols.contains(select_start_protocol_version(config, state)) &&
         joiner->is_ready_to_join(get_start_sets(config, state))) {
       for (Member& update : list_join_updates(*joiner->join_request, members)) {
         members.update_member(std::move(update));
@@ -59,6 +60,12 @@ const StoredSets& get_start_sets(const ControllerConfig& config, const ClusterSt
   return config.policy_override ? config.policy_override->sets : state.get_active_policy().sets;
 }
 
+ProtocolVersion select_start_protocol_version(const ControllerConfig& config,
+                                              const ClusterState& state) {
+  const ProtocolRange protocols = config.member.protocols;
+  return state.has_table() ? std::max(state.get_protocol_version(), protocols.min) : protocols.max;
+}
+
 void add_cluster_start(const ControllerConfig& config, const StartGuard& guard,
                        const ClusterState& state, const PeerRecordTable& peers,
                        RingManager& ring_manager, EntryBuilder& builder, TimePoint now) {
@@ -77,7 +84,9 @@ void add_cluster_start(const ControllerConfig& config, const StartGuard& guard,
   if (!is_first_start) {
     settings.tcp_pickup_duration = {};  // A stored pickup would begin again, in full.
   }
+  const ProtocolVersion protocol_version = select_start_protocol_version(config, state);
   if (!config.setting_overrides.empty()) {
+    check_settings_are_active(config.setting_overrides, protocol_version);
     settings = apply_setting_values(settings, config.setting_overrides);
   }
   settings = raise_settings_for_joiners(settings, peers, now);
@@ -94,6 +103,7 @@ void add_cluster_start(const ControllerConfig& config, const StartGuard& guard,
   }
 
   builder.start_cluster(config.start_generation, partition_count, get_first_controller_id(config));
+  builder.activate_protocol_version(protocol_version);
   for (const Member& member : members.get_members()) {
     builder.update_member(member);
   }

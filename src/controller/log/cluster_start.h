@@ -16,6 +16,11 @@ inline CardId get_first_controller_id(const ControllerConfig& config) {
 /// Returns the stored sets of the policy with which the cluster will start.
 const StoredSets& get_start_sets(const ControllerConfig& config, const ClusterState& state);
 
+/// A new cluster has the newest version. A later start keeps the log's while the release supports
+/// it, so only a finalization prevents a return to the previous release.
+ProtocolVersion select_start_protocol_version(const ControllerConfig& config,
+                                              const ClusterState& state);
+
 /// Returns the first of `count` consecutive ids that no card has had or asks for. Throws
 /// std::invalid_argument if too few are left.
 CardId find_unused_card_ids(const ControllerConfig& config, const ClusterState& state,

@@ -112,6 +112,8 @@ void StoreSession::handle_result(const StoreResult& result, TimePoint now) {
   if (result.kind == StoreRequest::Kind::kRead) {
     try {
       apply_read_result(result, request_version, now);
+    } catch (const UnsupportedProtocolError&) {
+      throw;  // No later read can succeed, so the process exits with the reason.
     } catch (const LogError& error) {
       handle_failure(error.what(), now);
       return;
@@ -159,7 +161,7 @@ void StoreSession::apply_read_result(const StoreResult& result, RingVersion requ
 }
 
 void StoreSession::rebuild_events(const StoreResult& result) {
-  ClusterState state;
+  ClusterState state(config_.member.protocols);
   EventHistory history(state);
   EventReporter reporter(state, history, listener_);
   if (!result.snapshot.empty()) {

@@ -45,6 +45,9 @@ void EmbeddedMembership::admit_joiners(EntryBuilder& builder, TimePoint now) {
     snapshot_count += awaits_snapshot ? 1 : 0;
   }
   for (Member member : peers_.list_embedded_joiners(now)) {
+    if (!member.protocols.contains(builder.get_protocol_version())) {
+      continue;
+    }
     if (++snapshot_count > kMaxSnapshotsInFlight || used_ids.size() >= kMaxMemberCount) {
       return;
     }

@@ -97,7 +97,8 @@ void Membership::admit_joiners(EntryBuilder& builder, TimePoint now) const {
       return joiner->is_ready_to_join(policy.sets, policy.version);
     };
     if (!has_sets(state_.get_active_policy()) || !has_sets(state_.get_staged_policy()) ||
-        is_restart_of_removed_card(*joiner, state_)) {
+        is_restart_of_removed_card(*joiner, state_) ||
+        !joiner->join_request->protocols.contains(builder.get_protocol_version())) {
       continue;
     }
     Member member = *joiner->join_request;
@@ -132,6 +133,10 @@ bool Membership::can_replace(const Member& predecessor, const PeerRecord& joiner
 }
 
 std::string Membership::find_join_refusal(const PeerRecord& joiner) const {
+  if (const ProtocolRange protocols = joiner.join_request->protocols;
+      !protocols.contains(state_.get_protocol_version())) {
+    return format_protocol_mismatch(state_.get_protocol_version(), protocols);
+  }
   if (is_restart_of_removed_card(joiner, state_)) {
     return format_removal_reason(nullptr);
   }

@@ -100,6 +100,7 @@ void PeerRecordTable::record_heartbeat(NodeId sender, const proto::Heartbeat& he
     }
   }
   record.statistics = std::move(statistics);
+  record.last_heartbeat_time = record.last_message_time;
   record.heartbeat_version = record.ring_version;
   record.missing_entry_count = std::int64_t{state_.get_version()} - record.heartbeat_version;
   record.is_seeking_leader = heartbeat.is_seeking_leader();

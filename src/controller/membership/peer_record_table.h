@@ -22,6 +22,7 @@ struct PeerRecord {
   bool has_exited = false;
 
   // From the last heartbeat.
+  TimePoint last_heartbeat_time = TimePoint::min();
   RingVersion heartbeat_version = 0;
   /// How many entries the controller had beyond `heartbeat_version` when it arrived.
   std::int64_t missing_entry_count = 0;

@@ -45,7 +45,7 @@ struct HelloMessage {
 }  // namespace
 
 LinkHello make_hello(const ClusterKey& key, NodeId sender, NodeId receiver) {
-  const std::array<std::uint64_t, 3> context{kWireProtocolVersion, sender, receiver};
+  const std::array<std::uint64_t, 3> context{kTransportVersion, sender, receiver};
   return {.sender = sender, .proof = derive_key(key, "link hello", to_bytes(context))};
 }
 

@@ -16,7 +16,7 @@ namespace flowring {
 
 /// The first bytes in each direction of a connection.
 struct LinkHello {
-  std::uint16_t version = kWireProtocolVersion;
+  std::uint16_t version = kTransportVersion;
   std::array<std::uint16_t, 3> reserved{};
   NodeId sender = kNoNode;
   DerivedKey proof{};

@@ -246,7 +246,7 @@ bool SharedMemoryEndpoint::validate_hello(const ReceivedHello& received) {
     return received.wakeup_event.is_open();  // Absent if this process is out of descriptors.
   }
   ++context_.counters.shared_memory_rejected_handshakes;
-  if (hello.version != kWireProtocolVersion) {
+  if (hello.version != kTransportVersion) {
     context_.log_version_mismatch("a process on this host", hello.version);
   } else {
     context_.log_warning(LinkContext::Warning::kAuthentication,

@@ -38,7 +38,7 @@ ParsedFrame parse_frame(ByteSpan datagram) {
     return frame;
   }
   frame.body = datagram.subspan(sizeof(FrameHeader), datagram.size() - kFrameOverhead);
-  if (frame.header.version != kWireProtocolVersion) {
+  if (frame.header.version != kTransportVersion) {
     frame.status = ParsedFrame::Status::kWrongVersion;
   } else if (is_consistent(frame.header, frame.body.size())) {
     frame.status = ParsedFrame::Status::kValid;

@@ -36,7 +36,7 @@ enum class FrameType : std::uint16_t {
 struct FrameHeader {
   // `magic` and `version` keep their offsets in every version.
   std::uint32_t magic = kFrameMagic;
-  std::uint16_t version = kWireProtocolVersion;
+  std::uint16_t version = kTransportVersion;
   FrameType type = FrameType::kStream;
   NodeId sender = kNoNode;
   NodeId receiver = kNoNode;

@@ -34,13 +34,16 @@ class FakeInterfaceCard final : public StateMachine {
 
   void handle_messages(std::span<const InboundMessage> messages, TimePoint /*now*/) override {
     for (const InboundMessage& message : messages) {
+      if (ByteReader(message.bytes).read_value<MessageHeader>()->type ==
+          MessageType::kClientHello) {
+        const ClientHello& hello = *ByteReader(message.bytes).read_value<ClientHello>();
+        const SessionHeader header{{MessageType::kClusterView}, hello.session_id};
+        const auto view = encode_cluster_view({1min, 1h, {{node_id_, get_address()}}});
+        transport_.send_message(message.sender, Channel::kData, {to_bytes(header), view});
+        continue;
+      }
       for (ByteReader reader(message.bytes); !reader.get_remaining_bytes().empty();) {
         const ClientHeader& request = *reader.read_value<ClientHeader>();
-        if (request.header.type == MessageType::kClientHello) {
-          const SessionHeader header{{MessageType::kClusterView}, request.session_id};
-          const auto view = encode_cluster_view({1min, 1h, {{node_id_, get_address()}}});
-          transport_.send_message(message.sender, Channel::kData, {to_bytes(header), view});
-        }
         std::uint64_t packet_mask = 1;
         for (const auto& packet : reader.read_array<Ipv4Descriptor>(request.count)) {
           const SessionHeader header{{MessageType::kClientVerdicts}, request.session_id, 0, 0, 1};

@@ -21,6 +21,7 @@ MemberConfig ClusterFixture::make_member_config(CardId card_id) const {
   config.role = card_id < kInterfaceCardId ? MemberRole::kServiceCard : MemberRole::kInterfaceCard;
   config.address = get_address(card_id);
   config.record_limit = record_limit_;
+  config.protocols = protocols_;
   config.fill_process_statistics = std::bind_front(fill_card_statistics_, card_id);
   config.controller_addresses = {get_address(kControllerId), get_address(kControllerId + 1),
                                  get_address(kControllerId + 2)};

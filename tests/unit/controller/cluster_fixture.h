@@ -52,6 +52,8 @@ class ClusterFixture : public testing::Test {
   std::uint32_t host_count_ = 1;
   std::uint64_t record_limit_ = 100'000'000;
   bool has_traffic_ = true;
+  /// Of the processes that start from now on.
+  ProtocolRange protocols_ = get_supported_protocols();
   /// Runs after a card has filled its own statistics.
   std::function<void(CardId, CardStatistics&)> fill_card_statistics_ = [](CardId, CardStatistics&) {
   };

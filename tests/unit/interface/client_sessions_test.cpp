@@ -38,5 +38,40 @@ TEST(ClientSessionsTest, new_client_replaces_the_longest_idle_session_without_pa
   EXPECT_EQ(sink.removed_peers, std::set<NodeId>{3});
 }
 
+TEST(ClientSessionsTest, activation_ends_the_sessions_of_older_clients_and_refuses_their_hello) {
+  const ProtocolVersion version = get_supported_protocols().max;
+  const auto previous_version = static_cast<ProtocolVersion>(version - 1);
+  const ClientIdentity old_client{{previous_version, previous_version}, 1};
+  const ClientIdentity new_client{{previous_version, version}, 2};
+  RecordingSink sink;
+  ClientSessions sessions(sink);
+  ClusterView view;
+  view.protocol_version = previous_version;
+  sessions.publish_view(view, 1);
+  sessions.open_session(1, 1, {}, old_client);
+  sessions.open_session(2, 1, {}, new_client);
+  sessions.open_session(3, 1, {}, new_client);
+  const auto list_clients = [&](bool is_detailed) {
+    CardStatistics statistics;
+    statistics.is_detailed = is_detailed;
+    sessions.fill_statistics(statistics, {});
+    return statistics.clients;
+  };
+  EXPECT_EQ(list_clients(false), std::vector{old_client});
+  EXPECT_EQ(list_clients(true), (std::vector{old_client, new_client}));
+
+  view.protocol_version = version;
+  sessions.publish_view(view, 2);
+  EXPECT_EQ(sink.removed_peers, std::set<NodeId>{1});
+  sessions.open_session(1, 2, {}, old_client);
+  sessions.send_output({});
+  const std::vector<MessageBytes> replies = sink.take_messages(1);
+  ASSERT_EQ(replies.size(), 1);
+  const auto& refusal = *ByteReader(replies[0]).read_value<ProtocolRefusal>();
+  EXPECT_EQ(refusal.header.type, MessageType::kProtocolRefusal);
+  EXPECT_EQ(refusal.active_version, version);
+  EXPECT_EQ(list_clients(true), std::vector{new_client});
+}
+
 }  // namespace
 }  // namespace flowring

@@ -22,7 +22,7 @@ TEST(InterfaceCardTest, counts_malformed_messages_and_refuses_packets_before_it_
 
   const ClientHeader packets_header{.header = {MessageType::kClientPackets}, .count = 1};
   deliver_message({to_bytes(packets_header), to_bytes(Ipv4Descriptor{})});
-  deliver_message({to_bytes(ClientHeader{{MessageType::kClientHello}})});
+  deliver_message({to_bytes(ClientHello{})});
   deliver_message({to_bytes(packets_header.header)});
   deliver_message({to_bytes(packets_header)});
   for (const std::uint16_t count : {0, 65}) {

@@ -356,7 +356,7 @@ TEST(SharedMemoryTest, hello_needs_the_cluster_key_and_the_same_version) {
     ASSERT_TRUE(run_until({&node}, [&] { return is_closed_by_peer(socket); }));
   }
   EXPECT_EQ(node.get_counter("shared_memory_rejected_handshakes"), 2U);
-  EXPECT_THAT(node.warnings, ElementsAre(HasSubstr("cluster key"), HasSubstr("protocol version")));
+  EXPECT_THAT(node.warnings, ElementsAre(HasSubstr("cluster key"), HasSubstr("transport version")));
   EXPECT_TRUE(node.events.empty());
 }
 

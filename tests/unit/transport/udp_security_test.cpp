@@ -119,9 +119,9 @@ TEST_F(UdpSecurityTest, every_modified_or_truncated_datagram_is_a_counted_drop) 
   deliver_message("second");
   EXPECT_THAT(receiver.data_messages, ElementsAre("first", "second"));
   EXPECT_TRUE(receiver.events.empty());
-  EXPECT_THAT(receiver.warnings, ElementsAre(HasSubstr("wire protocol version " +
-                                                       std::to_string(kWireProtocolVersion + 1)),
-                                             HasSubstr("different cluster key")));
+  EXPECT_THAT(receiver.warnings,
+              ElementsAre(HasSubstr("transport version " + std::to_string(kTransportVersion + 1)),
+                          HasSubstr("different cluster key")));
 }
 
 TEST_F(UdpSecurityTest, replay_is_rejected_on_an_open_a_removed_and_a_reopened_link) {
