@@ -36,11 +36,20 @@ receiver's `ipfrag_max_dist`. A flow whose next frame is a later fragment now co
 Datagrams of 20,000 bytes still lost 3%, because new ones started meanwhile. A first fragment now waits while the backlog holds the rest of another datagram
 of its source, which can delay it by one datagram of a slower class. See `new_datagram_does_not_interrupt_one_of_its_source`.
 
-**Still open.** A full class thus delays its source's datagrams in an idle class by 340 ms (`full_class_delays_no_datagram_of_an_idle_class`). Two fixes were tried and undone, because a loss is worse than that delay:
+**A full class** thus delayed its source's datagrams in an idle class by 340 ms (`full_class_delays_no_datagram_of_an_idle_class`). Two fixes were tried and undone, because a loss is worse than that delay:
 
 - Waiting only within an address pair. Linux counts the distance by source alone, so a receiver with 32 addresses lost up to 12 of 1,280 datagrams again.
 - Giving a flow that was never refused an attempt directly after the partial datagram's refusal, with at most two partial datagrams of a source. The unit tests passed.
   On a busy machine, the real bridge then lost 1 to 4 of 1,100 datagrams in a single class in 4 of 8 runs, against 0 of 7, and the idle class still waited over 300 ms in most runs.
+
+**Fix.** Neither attempt counted what the receiver counts. The backlog now keeps, for each partial datagram, the number of its source's fragments
+sent since its last one. At 48, only the most distant datagram proceeds, so no distance exceeds 48 however the classes drain. Below that, a flow that was never refused starts its datagram at once.
+A flow that was refused waits as before, since it would only add a partial datagram. An idle class thus has 48 times the fragment rate of the full one;
+beyond that, either it waits or the receiver discards the partial datagram.
+
+The first version counted a flow that waits as one of the four refusals of a cycle. With many partial datagrams in one class, a cycle then rarely reached the only flow that could proceed, and a third of the frames left in the test's time.
+
+**Test.** That test, `idle_class_keeps_its_rate_beside_slow_datagrams_of_its_source`, and two that check the distance. **Cost.** None without a backlog.
 
 ## Threads interleaved one source's datagrams
 

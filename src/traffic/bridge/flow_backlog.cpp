@@ -13,7 +13,7 @@ bool FlowBacklog::is_congested(FlowHash hash, TimePoint now) const {
 
 bool FlowBacklog::must_wait(FlowHash hash, const WaitingFrame& frame) const {
   return flows_.contains(hash) ||
-         (awaits_other_datagram(frame) && frame.memory_size <= free_bytes_ &&
+         (sources_.contains(frame.source_hash) && frame.memory_size <= free_bytes_ &&
           !is_congested(hash, frame.time));
 }
 
@@ -35,18 +35,64 @@ bool FlowBacklog::add_frame(FlowHash hash, const WaitingFrame& frame) {
   flow.frames.push_back(frame);
   free_bytes_ -= frame.memory_size;
   if (is_first) {
-    schedule_flow(hash, flow);
+    flow.was_refused = !sources_.contains(frame.source_hash);
+    schedule_flow(hash, flow, 0);
   }
   return true;
 }
 
-void FlowBacklog::schedule_flow(FlowHash hash, const Flow& flow) {
+void FlowBacklog::schedule_flow(FlowHash hash, Flow& flow, std::int64_t distance) {
   if (const WaitingFrame& frame = flow.frames.front(); frame.is_later_fragment) {
     fragment_order_.push_back(hash);
-    ++partial_datagram_counts_[frame.source_hash];
+    Source& source = sources_[frame.source_hash];
+    flow.position = source.sent_count - distance;
+    source.positions.insert(flow.position);
   } else {
     retry_order_.push_back(hash);
   }
+}
+
+std::int64_t FlowBacklog::unschedule_flow(const Flow& flow) {
+  const WaitingFrame& frame = flow.frames.front();
+  if (!frame.is_later_fragment) {
+    return 0;
+  }
+  Source& source = sources_.at(frame.source_hash);
+  const std::int64_t distance = source.sent_count - flow.position;
+  source.positions.erase(source.positions.find(flow.position));
+  if (source.positions.empty()) {
+    sources_.erase(frame.source_hash);
+  }
+  return distance;
+}
+
+bool FlowBacklog::awaits_other_datagram(const Flow& flow, std::int64_t distance) const {
+  const WaitingFrame& frame = flow.frames.front();
+  const auto entry = sources_.find(frame.source_hash);
+  if (entry == sources_.end() || flow.is_congested) {
+    return false;
+  }
+  if (flow.was_refused && !frame.is_later_fragment) {
+    return true;
+  }
+  // At the limit only the most distant datagram proceeds, so no distance exceeds the limit.
+  const auto& [sent_count, positions] = entry->second;
+  const auto oldest = positions.upper_bound(sent_count - kReassemblyDistance);
+  return oldest != positions.end() && sent_count - *oldest >= std::max(kMaxDistance, distance + 1);
+}
+
+bool FlowBacklog::retry_frame(Flow& flow, const SendFunction& send_frame) {
+  const WaitingFrame& frame = flow.frames.front();
+  if (!send_frame(frame.buffer, !flow.is_congested)) {
+    flow.was_refused = true;
+    return false;
+  }
+  if (const auto entry = sources_.find(frame.source_hash); entry != sources_.end()) {
+    ++entry->second.sent_count;
+  }
+  free_bytes_ += frame.memory_size;
+  flow.frames.pop_front();
+  return true;
 }
 
 bool FlowBacklog::retry_frames(TimePoint now, const SendFunction& send_frame) {
@@ -60,32 +106,31 @@ bool FlowBacklog::retry_frames(TimePoint now, const SendFunction& send_frame) {
 std::size_t FlowBacklog::retry_flows(Fifo<FlowHash>& order, const SendFunction& send_frame) {
   // A refusal costs as much as a transmission, and must not take the time of other flows.
   constexpr std::size_t kMaxRefusalCount = 4;
-  const std::size_t max_refusal_count = std::min(kMaxRefusalCount, order.get_size());
   std::size_t finished_count = 0;
-  for (std::size_t refusal_count = 0; !order.is_empty() && refusal_count < max_refusal_count &&
-                                      finished_count < kMaxTransmitCount;) {
+  std::size_t refusal_count = 0;
+  for (std::size_t turn_count = std::min(order.get_size(), kMaxTransmitCount);
+       turn_count != 0 && refusal_count < kMaxRefusalCount && finished_count < kMaxTransmitCount;
+       --turn_count) {
     const FlowHash hash = order.get_values().front();
     order.pop_front(1);
     Flow& flow = flows_.at(hash);
-    if (const WaitingFrame& frame = flow.frames.front();
-        frame.is_later_fragment && --partial_datagram_counts_.at(frame.source_hash) == 0) {
-      partial_datagram_counts_.erase(frame.source_hash);
-    }
+    std::int64_t distance = unschedule_flow(flow);
     const auto has_turn = [&] {
       return !flow.frames.empty() && finished_count < kMaxTransmitCount &&
              (&order == &retry_order_ || flow.frames.front().is_later_fragment);
     };
-    while (has_turn() && (flow.is_congested || !awaits_other_datagram(flow.frames.front())) &&
-           send_frame(flow.frames.front().buffer, !flow.is_congested)) {
-      free_bytes_ += flow.frames.front().memory_size;
-      flow.frames.pop_front();
+    while (has_turn() && !awaits_other_datagram(flow, distance)) {
+      if (!retry_frame(flow, send_frame)) {
+        ++refusal_count;
+        break;
+      }
+      distance = 0;
       ++finished_count;
     }
-    refusal_count += has_turn() ? 1 : 0;
     if (flow.frames.empty()) {
       flows_.erase(hash);
     } else {
-      schedule_flow(hash, flow);
+      schedule_flow(hash, flow, distance);
     }
   }
   return finished_count;

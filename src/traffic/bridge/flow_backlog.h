@@ -3,6 +3,7 @@
 #include <array>
 #include <functional>
 #include <list>
+#include <set>
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
@@ -15,6 +16,9 @@ namespace flowring::bridge {
 ///
 /// The frames that a failover has held arrive at once, and then their backlog shrinks. A flow whose
 /// backlog does not is *congested*: each of its frames gets one attempt, as without a bridge.
+///
+/// A *partial* datagram has sent only some fragments. Its *distance* counts the fragments that its
+/// source has sent since. Linux discards it when that reaches 64, so the others wait before then.
 class FlowBacklog {
  public:
   using FlowHash = std::uint64_t;
@@ -41,8 +45,8 @@ class FlowBacklog {
   explicit FlowBacklog(std::size_t max_bytes) : free_bytes_(max_bytes) {}
 
   bool is_empty() const { return flows_.empty(); }
-  /// Returns true if the frame must be added without an attempt: its flow has a backlog, or it
-  /// starts a datagram while the backlog holds the rest of another from its source.
+  /// Returns true if the frame must be added without an attempt: its flow has a backlog, or it is a
+  /// fragment whose source has a partial datagram.
   bool must_wait(FlowHash hash, const WaitingFrame& frame) const;
 
   /// Takes a frame that was refused, or that must wait. Returns false if there is no
@@ -53,6 +57,10 @@ class FlowBacklog {
 
  private:
   static constexpr std::size_t kCongestedFlowCount = 4096;
+  /// The default of net.ipv4.ipfrag_max_dist.
+  static constexpr std::int64_t kReassemblyDistance = 64;
+  /// The difference is slack for the fragments of congested flows, which do not wait.
+  static constexpr std::int64_t kMaxDistance = 48;
 
   struct Flow {
     std::list<WaitingFrame> frames;
@@ -60,6 +68,16 @@ class FlowBacklog {
     std::size_t previous_count = 0;
     int stalled_check_count = 0;
     bool is_congested = false;
+    /// Its class has been full, so a datagram that it starts would become a further partial one.
+    bool was_refused = false;
+    /// Its entry in Source::positions, while its next frame is a later fragment.
+    std::int64_t position = 0;
+  };
+
+  struct Source {
+    std::int64_t sent_count = 0;
+    /// For each partial datagram, `sent_count` minus its distance. Never empty.
+    std::multiset<std::int64_t> positions;
   };
 
   struct CongestedFlow {
@@ -67,26 +85,27 @@ class FlowBacklog {
     TimePoint end_time = TimePoint::min();
   };
 
-  bool awaits_other_datagram(const WaitingFrame& frame) const {
-    return frame.source_hash != 0 && !frame.is_later_fragment &&
-           partial_datagram_counts_.contains(frame.source_hash);
-  }
   static std::size_t get_congestion_index(FlowHash hash) {
     return (hash >> 32U) % kCongestedFlowCount;
   }
   bool is_congested(FlowHash hash, TimePoint now) const;
-  void schedule_flow(FlowHash hash, const Flow& flow);
+  /// `distance` is that of the datagram of the flow's next frame, if it is partial.
+  void schedule_flow(FlowHash hash, Flow& flow, std::int64_t distance);
+  /// Removes the flow from `sources_` for its turn, and returns its distance.
+  std::int64_t unschedule_flow(const Flow& flow);
+  bool awaits_other_datagram(const Flow& flow, std::int64_t distance) const;
+  /// Returns false if the queue refuses the flow's next frame.
+  bool retry_frame(Flow& flow, const SendFunction& send_frame);
   /// Returns the number of frames that have left.
   std::size_t retry_flows(Fifo<FlowHash>& order, const SendFunction& send_frame);
   void check_flows(TimePoint now);
 
   boost::unordered_flat_map<FlowHash, Flow> flows_;
-  /// The keys of `flows_`, in the order of their next attempts. Flows within a datagram come first:
-  /// Linux discards one if 64 fragments of its source pass between two of its own.
+  /// The keys of `flows_`, in the order of their next attempts. Partial datagrams come first.
   Fifo<FlowHash> fragment_order_;
   Fifo<FlowHash> retry_order_;
   /// The flows in `fragment_order_`, by the `source_hash` of their next frame.
-  boost::unordered_flat_map<std::uint64_t, std::size_t> partial_datagram_counts_;
+  boost::unordered_flat_map<std::uint64_t, Source> sources_;
   /// Direct-mapped.
   std::array<CongestedFlow, kCongestedFlowCount> congested_flows_{};
   std::size_t free_bytes_;

@@ -4,8 +4,7 @@
 
 #include <deque>
 #include <map>
-
-#include "support/known_issue.h"
+#include <random>
 
 namespace flowring::bridge {
 namespace {
@@ -18,12 +17,14 @@ class FlowBacklogTest : public testing::Test {
   struct TestFrame : FrameBuffer {
     std::uint64_t flow;
     std::size_t index;
+    bool is_later_fragment;
   };
 
   void offer_frames(std::uint64_t flow, std::size_t count, bool is_datagram = false) {
     for (std::size_t index = 0; index < count; ++index) {
-      TestFrame& frame = frames_.emplace_back(TestFrame{{}, flow, frames_.size()});
-      const FlowBacklog::WaitingFrame waiting_frame{&frame, 1000, now_, is_datagram && index != 0,
+      TestFrame& frame =
+          frames_.emplace_back(TestFrame{{}, flow, frames_.size(), is_datagram && index != 0});
+      const FlowBacklog::WaitingFrame waiting_frame{&frame, 1000, now_, frame.is_later_fragment,
                                                     is_datagram ? source_hash_ : 0};
       if ((backlog_.must_wait(flow << 32U, waiting_frame) || !send_frame(&frame, true)) &&
           !backlog_.add_frame(flow << 32U, waiting_frame)) {
@@ -43,7 +44,7 @@ class FlowBacklogTest : public testing::Test {
 
   bool send_frame(FrameBuffer* buffer, bool may_wait) {
     const auto& frame = *static_cast<TestFrame*>(buffer);
-    if (free_counts_.at(frame.flow % 2) == 0) {
+    if (free_counts_.at(frame.flow % 2) == 0 || is_refused_()) {
       lost_counts_.at(frame.flow % 2) += may_wait ? 0 : 1;
       return !may_wait;
     }
@@ -53,6 +54,21 @@ class FlowBacklogTest : public testing::Test {
     return true;
   }
 
+  /// Returns the most transmissions from one fragment of a datagram to its next.
+  std::size_t compute_max_fragment_distance() const {
+    std::vector<std::size_t> positions(frames_.size());
+    std::size_t max_distance = 0;
+    for (std::size_t position = 0; position < sent_indexes_.size(); ++position) {
+      const std::size_t index = sent_indexes_[position];
+      positions[index] = position;
+      if (frames_[index].is_later_fragment) {
+        max_distance = std::max(max_distance, position - positions[index - 1]);
+      }
+    }
+    return max_distance;
+  }
+
+  std::function<bool()> is_refused_ = [] { return false; };
   FlowBacklog backlog_{64'000'000};
   std::deque<TestFrame> frames_;
   std::vector<std::size_t> sent_indexes_;
@@ -135,7 +151,43 @@ TEST_F(FlowBacklogTest, full_class_delays_no_datagram_of_an_idle_class) {
   ASSERT_EQ(sent_indexes_.size(), 1);
   offer_frames(2, 3, true);
   advance_time({1000, 0});
-  EXPECT_KNOWN_ISSUE(EXPECT_EQ(sent_indexes_.size(), 4));
+  EXPECT_EQ(sent_indexes_.size(), 4);
+}
+
+TEST_F(FlowBacklogTest, idle_class_keeps_its_rate_beside_slow_datagrams_of_its_source) {
+  advance_time({1000, 0});
+  for (std::uint64_t index = 0; index < 20; ++index) {
+    offer_frames(1 + 2 * index, 14, true);
+  }
+  for (std::uint64_t time_ms = 0; time_ms < 280; ++time_ms) {
+    offer_frames(2 + 2 * (time_ms % 5), 30, true);
+    advance_time({1000, 1});
+    ASSERT_EQ(sent_indexes_.size(), 31 * (time_ms + 1));
+  }
+  EXPECT_LE(compute_max_fragment_distance(), 64);
+}
+
+TEST_F(FlowBacklogTest, idle_class_stays_within_the_reassembly_distance_of_linux) {
+  offer_frames(1, 14, true);
+  for (std::uint64_t time_ms = 0; time_ms < 200; ++time_ms) {
+    offer_frames(2 + 2 * time_ms, time_ms < 100 ? 1 + time_ms % 44 : 0, true);
+    advance_time({1000, time_ms % 10 == 0 ? 1U : 0U});
+  }
+  EXPECT_EQ(sent_indexes_.size(), frames_.size());
+  EXPECT_LE(compute_max_fragment_distance(), 64);
+}
+
+TEST_F(FlowBacklogTest, class_that_drains_between_attempts_stays_within_that_distance) {
+  std::mt19937 random_engine(1);
+  is_refused_ = [&] { return random_engine() % 3 == 0; };
+  for (std::uint64_t time_ms = 0; time_ms < 250; ++time_ms) {
+    for (std::uint64_t index = 0; time_ms < 20 && index < 10; ++index) {
+      offer_frames(2 + 2 * (10 * time_ms + index), 1 + random_engine() % 44, true);
+    }
+    advance_time({1000, 0});
+  }
+  EXPECT_EQ(sent_indexes_.size(), frames_.size());
+  EXPECT_LE(compute_max_fragment_distance(), 64);
 }
 
 TEST_F(FlowBacklogTest, memory_and_delay_are_limited) {
