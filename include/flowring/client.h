@@ -105,14 +105,19 @@ class Client {
   std::size_t submit(std::size_t ingress_index, std::span<const Ipv6Descriptor> descriptors,
                      std::uint64_t first_packet_id);
 
-  /// Takes one packet of any kind, or returns false under back-pressure. A frame that is not IP
-  /// gets the verdict `skip`, and a malformed one `drop`.
+  /// The same for frames of any kind, in any mix. A frame that is not IP gets the verdict `skip`,
+  /// and a malformed one `drop`.
+  std::size_t submit(std::size_t ingress_index, std::span<const RawFrame> frames,
+                     std::uint64_t first_packet_id);
+
+  /// Takes one packet, or returns false under back-pressure. A span of frames is faster.
   bool submit(std::size_t ingress_index, const RawFrame& frame, std::uint64_t packet_id);
   bool submit(std::size_t ingress_index, const ParsedPacket& packet, std::uint64_t packet_id);
 
   /// If the fragment that was submitted last has completed its datagram, returns the ids of that
   /// datagram's fragments, in submission order. They are decided like one packet in its position.
-  /// The result is valid until the next submit().
+  /// The result is valid until the next submit(). To learn them for every datagram, submit one
+  /// frame at a time.
   std::span<const std::uint64_t> get_completed_fragment_ids() const;
 
   /// Applies to each RawFrame that is submitted from now on. The default is kIgnore. The call is

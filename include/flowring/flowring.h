@@ -20,7 +20,7 @@ enum flowring_action {
   FLOWRING_SKIP     /* The frame is not IP. */
 };
 
-/* Submit other packets, such as ICMP and fragments, with flowring_submit_frame(). */
+/* Submit other packets, such as ICMP and fragments, with flowring_submit_frames(). */
 enum flowring_packet_kind {
   FLOWRING_DATA, /* A TCP segment with ACK and no SYN, FIN or RST; or a UDP datagram. */
   FLOWRING_TCP_SYN,
@@ -117,6 +117,9 @@ ptrdiff_t flowring_submit_ipv4(flowring_client* client, size_t ingress_index,
 ptrdiff_t flowring_submit_ipv6(flowring_client* client, size_t ingress_index,
                                const flowring_ipv6_descriptor* descriptors, size_t count,
                                uint64_t first_packet_id);
+ptrdiff_t flowring_submit_frames(flowring_client* client, size_t ingress_index,
+                                 const flowring_frame* frames, size_t count,
+                                 uint64_t first_packet_id);
 ptrdiff_t flowring_submit_frame(flowring_client* client, size_t ingress_index,
                                 const flowring_frame* frame, uint64_t packet_id);
 

@@ -1,3 +1,5 @@
+#include <algorithm>
+#include <array>
 #include <cstddef>
 #include <exception>
 #include <stdexcept>
@@ -52,6 +54,29 @@ std::ptrdiff_t submit_descriptors(Client& client, std::size_t ingress_index,
                                   std::uint64_t first_packet_id) {
   const std::span values(static_cast<const Descriptor<Address>*>(descriptors), count);
   return catch_exceptions([&] { return client.submit(ingress_index, values, first_packet_id); });
+}
+
+RawFrame convert_frame(const flowring_frame& frame) {
+  return {.bytes = {static_cast<const std::byte*>(frame.bytes), frame.length},
+          .original_length = frame.original_length,
+          .link_type = frame.link_type,
+          .zone = frame.zone,
+          .is_routed = frame.is_routed != 0};
+}
+
+std::size_t submit_frames(Client& client, std::size_t ingress_index,
+                          std::span<const flowring_frame> frames, std::uint64_t first_packet_id) {
+  std::array<RawFrame, 64> burst;
+  std::size_t offset = 0;
+  for (bool has_room = true; has_room && offset < frames.size();) {
+    const std::size_t count = std::min(frames.size() - offset, burst.size());
+    std::ranges::transform(frames.subspan(offset, count), burst.begin(), convert_frame);
+    const std::size_t taken_count =
+        client.submit(ingress_index, std::span(burst).first(count), first_packet_id + offset);
+    has_room = taken_count == count;
+    offset += taken_count;
+  }
+  return offset;
 }
 
 flowring_client* open_client(const char* cluster_directory, std::uint32_t connect_timeout_ms,
@@ -125,16 +150,18 @@ ptrdiff_t flowring_submit_ipv6(flowring_client* client, size_t ingress_index,
                                                              count, first_packet_id);
 }
 
+ptrdiff_t flowring_submit_frames(flowring_client* client, size_t ingress_index,
+                                 const flowring_frame* frames, size_t count,
+                                 uint64_t first_packet_id) {
+  return flowring::catch_exceptions([&] {
+    return flowring::submit_frames(*client, ingress_index, {frames, count}, first_packet_id);
+  });
+}
+
 ptrdiff_t flowring_submit_frame(flowring_client* client, size_t ingress_index,
                                 const flowring_frame* frame, uint64_t packet_id) {
-  const flowring::RawFrame raw_frame{
-      .bytes = {static_cast<const std::byte*>(frame->bytes), frame->length},
-      .original_length = frame->original_length,
-      .link_type = frame->link_type,
-      .zone = frame->zone,
-      .is_routed = frame->is_routed != 0};
   return flowring::catch_exceptions(
-      [&] { return client->submit(ingress_index, raw_frame, packet_id); });
+      [&] { return client->submit(ingress_index, flowring::convert_frame(*frame), packet_id); });
 }
 
 void flowring_set_checksum_mode(flowring_client* client, flowring_checksum_mode mode) {

@@ -14,7 +14,8 @@
 #include "client/client_config.h"
 #include "client/client_core.h"
 #include "client/client_transport.h"
-#include "packet/packet_parser.h"
+#include "client/frame_submitter.h"
+#include "client/submission_clock.h"
 #include "transport/duty_cycle.h"
 
 namespace flowring {
@@ -92,6 +93,7 @@ class Client::Implementation {
   /// A busy client transmits first, so that neither its packets nor its results wait for the
   /// others.
   void run_duty_cycle() {
+    submission_clock.discard_time();
     if (core.has_queued_packets()) {
       const TimePoint now = Clock::now();
       if (now - duty_cycle.get_time() < kMaxBusyInterval) {
@@ -146,10 +148,9 @@ class Client::Implementation {
     wait_until(compute_deadline(timeout), [&] { return core.get_result_count() != 0; });
   }
 
-  ChecksumMode get_checksum_mode() const {
-    return core.is_pickup_enabled() && checksum_mode == ChecksumMode::kVerify
-               ? ChecksumMode::kVerifyAll
-               : checksum_mode;
+  TimePoint read_clock() {
+    submission_clock.discard_time();
+    return Clock::now();
   }
 
   std::filesystem::path cluster_directory;
@@ -159,8 +160,8 @@ class Client::Implementation {
   Transport transport;
   ClientCore core;
   DutyCycle duty_cycle;
-  ChecksumMode checksum_mode = ChecksumMode::kIgnore;
-  SegmentEndCache segment_ends;
+  FrameSubmitter frames{core};
+  SubmissionClock submission_clock;
   /// Index 0, and those that register_device_path() has returned. `core` also has the failed ones.
   std::bitset<kMaxDevicePathId + 1> registered_paths{1};
 };
@@ -244,41 +245,44 @@ void Client::select_device_path(std::size_t path_index) {
 
 std::size_t Client::submit(std::size_t ingress_index, std::span<const Ipv4Descriptor> descriptors,
                            std::uint64_t first_packet_id) {
-  return implementation_->core.submit(ingress_index, descriptors, first_packet_id, Clock::now());
+  return implementation_->core.submit(ingress_index, descriptors, first_packet_id,
+                                      implementation_->read_clock());
 }
 
 std::size_t Client::submit(std::size_t ingress_index, std::span<const Ipv6Descriptor> descriptors,
                            std::uint64_t first_packet_id) {
-  return implementation_->core.submit(ingress_index, descriptors, first_packet_id, Clock::now());
+  return implementation_->core.submit(ingress_index, descriptors, first_packet_id,
+                                      implementation_->read_clock());
+}
+
+std::size_t Client::submit(std::size_t ingress_index, std::span<const RawFrame> frames,
+                           std::uint64_t first_packet_id) {
+  return implementation_->frames.submit_frames(ingress_index, frames, first_packet_id,
+                                               implementation_->read_clock());
 }
 
 bool Client::submit(std::size_t ingress_index, const RawFrame& frame, std::uint64_t packet_id) {
-  // Loading the span whole would stall on the caller's two stores (journal/packet-parser.md).
-  const std::byte* data = frame.bytes.data();
-  asm("" : "+r"(data));
-  return submit(ingress_index,
-                parse_packet({.link_type = frame.link_type,
-                              .bytes = {data, frame.bytes.size()},
-                              .original_length = frame.original_length,
-                              .zone = frame.zone,
-                              .is_routed = frame.is_routed,
-                              .checksum_mode = implementation_->get_checksum_mode(),
-                              .segment_ends = &implementation_->segment_ends}),
-                packet_id);
+  return implementation_->frames.submit_frame(ingress_index, frame, packet_id,
+                                              implementation_->submission_clock.get_time());
 }
 
 bool Client::submit(std::size_t ingress_index, const ParsedPacket& packet,
                     std::uint64_t packet_id) {
-  return implementation_->core.submit(ingress_index, packet, packet_id, Clock::now());
+  return implementation_->core.submit(ingress_index, packet, packet_id,
+                                      implementation_->submission_clock.get_time());
 }
 
 std::span<const std::uint64_t> Client::get_completed_fragment_ids() const {
   return implementation_->core.get_fragment_tracker().get_completed_packet_ids();
 }
 
-void Client::set_checksum_mode(ChecksumMode mode) { implementation_->checksum_mode = mode; }
+void Client::set_checksum_mode(ChecksumMode mode) {
+  implementation_->frames.set_checksum_mode(mode);
+}
 
-ChecksumMode Client::get_checksum_mode() const { return implementation_->get_checksum_mode(); }
+ChecksumMode Client::get_checksum_mode() const {
+  return implementation_->frames.get_checksum_mode();
+}
 
 void Client::flush() { implementation_->run_duty_cycle(); }
 

@@ -72,6 +72,12 @@ class ClientCore final : public StateMachine,
                      std::uint64_t first_packet_id, TimePoint now);
   bool submit(std::size_t ingress_index, const ParsedPacket& packet, std::uint64_t packet_id,
               TimePoint now);
+  /// Takes 1 to 64 descriptors. Requires that they are at most get_free_count().
+  template <typename Address>
+  void submit_batch(std::size_t ingress_index, std::span<const Descriptor<Address>> descriptors,
+                    PacketIds ids, TimePoint now);
+  /// Returns how many further packets of any kind the client is certain to take.
+  std::size_t get_free_count() const;
 
   /// The application should keep polling until this time, which is at most a suspicion timeout
   /// away. See CardSession::awaits_clock_reading().
@@ -131,26 +137,25 @@ class ClientCore final : public StateMachine,
   };
 
   // client_core.cpp: submission and verdicts.
-  bool has_room() const;
+  bool has_room() const { return get_free_count() != 0; }
   template <typename Address>
   void submit_steps(std::size_t ingress_index, const PacketSteps<Address>& steps,
                     std::uint64_t packet_id);
   template <typename Address>
   void submit_descriptors(std::size_t ingress_index,
-                          std::span<const Descriptor<Address>> descriptors,
-                          std::uint64_t first_packet_id, bool can_route);
+                          std::span<const Descriptor<Address>> descriptors, PacketIds ids,
+                          bool can_route);
   void append_step(std::uint64_t step_key, const MultiStepPacket& packet);
   void submit_fragment_request(const FragmentTracker::Origin& origin, const AnyPacketSteps& steps,
                                std::uint64_t request_id) override;
   void add_fragment_result(std::uint64_t packet_id, Verdict verdict) override;
   template <typename Address>
   std::size_t append_descriptors(BatchAttributes attributes,
-                                 std::span<const Descriptor<Address>> descriptors,
-                                 std::uint64_t first_packet_id, bool is_step);
+                                 std::span<const Descriptor<Address>> descriptors, PacketIds ids,
+                                 bool is_step);
   template <typename Address>
   std::size_t route_descriptors(std::size_t ingress_index,
-                                std::span<const Descriptor<Address>> descriptors,
-                                std::uint64_t first_packet_id);
+                                std::span<const Descriptor<Address>> descriptors, PacketIds ids);
   Ingress& find_or_add_ingress(std::size_t ingress_index);
   std::uint32_t allocate_batch(BatchAttributes attributes, bool is_ipv6);
   std::uint32_t open_batch(BatchAttributes attributes, bool is_ipv6);

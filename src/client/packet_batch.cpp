@@ -18,13 +18,14 @@ void PacketBatch::prepare_resend() {
     std::uint64_t packet_bit = mask & -mask;
     const bool is_step = (step_mask & packet_bit) != 0;
     const ResultGroup group = take_first_run(packet_bit, {});
-    packed.append_packets(group.first_packet_id + std::countr_zero(group.packet_mask), 1, is_step);
+    packed.append_packets({group.first_packet_id + std::countr_zero(group.packet_mask)}, 1,
+                          is_step);
   }
   pack_pending_packets(storage.get());
   numbers.keep_packets(pending_mask);
   count = packed.count;
   step_mask = packed.step_mask;
-  first_packet_id = packed.first_packet_id;
+  first_run_ids = packed.first_run_ids;
   run_mask = packed.run_mask;
   run_ids = std::move(packed.run_ids);
   pending_mask = stored_mask = packed.pending_mask;

@@ -15,6 +15,25 @@ namespace flowring {
 
 class IngressSession;
 
+/// The ids of up to 64 packets, in order: `first` + i for each bit i of `mask`.
+struct PacketIds {
+  static constexpr std::uint64_t kConsecutive = ~std::uint64_t{0};
+
+  /// Returns the ids after the first `count`. Consecutive ids stay so.
+  PacketIds skip_ids(std::size_t count) const {
+    return mask == kConsecutive ? PacketIds{first + count}
+                                : PacketIds{first, mask ^ _pdep_u64(make_prefix_mask(count), mask)};
+  }
+
+  /// Bit i of `packet_mask` stands for the i-th id.
+  ResultGroup make_group(std::uint64_t packet_mask, Verdict verdict) const {
+    return {first, _pdep_u64(packet_mask, mask), verdict};
+  }
+
+  std::uint64_t first = 0;
+  std::uint64_t mask = kConsecutive;
+};
+
 /// Descriptors of one ingress, address family and device path that travel together.
 struct alignas(64) PacketBatch : StoredBatch {
   ByteSpan get_descriptor_bytes() const {
@@ -23,33 +42,34 @@ struct alignas(64) PacketBatch : StoredBatch {
   /// Returns the `kind` field of a pending packet, which also holds kResentFlag.
   std::uint8_t& get_flags(std::uint32_t offset) const;
 
-  /// Adds `added_count` packets with consecutive ids, whose descriptors the caller stores. The id
-  /// of a step is no packet id, so it is a run by itself.
-  void append_packets(std::uint64_t packet_id, std::size_t added_count, bool is_step = false) {
+  /// Adds `added_count` packets, whose descriptors the caller stores. Only consecutive ids extend a
+  /// run. The id of a step is no packet id, so it is a run by itself.
+  void append_packets(PacketIds ids, std::size_t added_count, bool is_step = false) {
+    const bool is_extensible = !is_step && ids.mask == PacketIds::kConsecutive;
     if (count == 0) {
-      first_packet_id = packet_id;
-    } else if (packet_id != next_packet_id || is_step || step_mask >> (count - 1) != 0) {
+      first_run_ids = ids;
+    } else if (ids.first != next_packet_id || !is_extensible || !is_last_run_extensible) {
       run_mask |= std::uint64_t{1} << count;
-      run_ids.push_back(packet_id);
+      run_ids.push_back(ids);
     }
+    is_last_run_extensible = is_extensible;
     step_mask |= static_cast<std::uint64_t>(is_step) << count;
-    next_packet_id = packet_id + added_count;
+    next_packet_id = ids.first + added_count;
     count = static_cast<std::uint16_t>(count + added_count);
     pending_mask = make_prefix_mask(count);
   }
 
-  /// Removes the packets of one run of consecutive ids from `packet_mask`, which must not be 0, and
-  /// returns them.
+  /// Removes the packets of one run from `packet_mask`, which must not be 0, and returns them.
   ResultGroup take_first_run(std::uint64_t& packet_mask, Verdict verdict) const {
     const std::uint64_t started_mask = run_mask & (packet_mask ^ (packet_mask - 1));
     const std::uint64_t later_mask = run_mask ^ started_mask;
     const std::uint64_t taken_mask = packet_mask & ~later_mask & (later_mask - 1);
     packet_mask ^= taken_mask;
     if (started_mask == 0) {
-      return {first_packet_id, taken_mask, verdict};
+      return first_run_ids.make_group(taken_mask, verdict);
     }
-    return {run_ids[std::popcount(started_mask) - 1],
-            taken_mask >> (std::bit_width(started_mask) - 1), verdict};
+    return run_ids[std::popcount(started_mask) - 1].make_group(
+        taken_mask >> (std::bit_width(started_mask) - 1), verdict);
   }
 
   /// Notes that an attempt of these pending packets may have had an effect.
@@ -87,12 +107,12 @@ struct alignas(64) PacketBatch : StoredBatch {
   std::uint64_t step_mask = 0;
   /// The session that was sent the batch; nullptr while it is queued or unused.
   IngressSession* session = nullptr;
-  std::uint64_t first_packet_id = 0;
-  /// Follows the id of the last packet.
+  PacketIds first_run_ids;
+  /// Follows the id of the last packet, if `is_last_run_extensible`.
   std::uint64_t next_packet_id = 0;
-  /// The packets that start a further run of consecutive ids, and their ids.
+  /// The packets that start a further run, and the ids of each.
   std::uint64_t run_mask = 0;
-  std::vector<std::uint64_t> run_ids;
+  std::vector<PacketIds> run_ids;
   /// On the client's polling clock. Unique, so it also gives the submission order.
   Duration queueing_start_time{};
   /// When the application submitted its packets, within 1 ms.
@@ -103,6 +123,7 @@ struct alignas(64) PacketBatch : StoredBatch {
   std::uint16_t ingress_index = 0;
   /// See CardDirectory::add_device_path().
   std::uint16_t device_path_index = 0;
+  bool is_last_run_extensible = false;
 };
 
 }  // namespace flowring

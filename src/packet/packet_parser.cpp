@@ -13,57 +13,7 @@ namespace flowring {
 namespace {
 
 PacketView get_frame_view(const CapturedFrame& frame) {
-  return {frame.bytes, std::max<std::size_t>(frame.original_length, frame.bytes.size())};
-}
-
-std::uint16_t get_raw_ether_type(PacketView packet) {
-  switch (packet.read_uint8(0) >> 4U) {
-    case 4:
-      return kIpv4EtherType;
-    case 6:
-      return kIpv6EtherType;
-    default:
-      return 0;
-  }
-}
-
-/// A loopback header is a 32-bit address family in the byte order of the capturing host.
-std::uint16_t get_loopback_ether_type(PacketView frame) {
-  switch (frame.read_uint8(0) | frame.read_uint8(3)) {
-    case 2:
-      return kIpv4EtherType;
-    case 10:  // AF_INET6 differs between operating systems.
-    case 23:
-    case 24:
-    case 28:
-    case 30:
-      return kIpv6EtherType;
-    default:
-      return 0;
-  }
-}
-
-/// Returns nullopt if `link_type` is unsupported.
-std::optional<LinkHeader> read_link_header(std::uint32_t link_type, PacketView frame) {
-  switch (link_type) {
-    case 1:  // LINKTYPE_ETHERNET
-      return read_ethernet_header(frame);
-    case 113:  // LINKTYPE_LINUX_SLL
-      return LinkHeader{16, frame.read_uint16(14)};
-    case 276:  // LINKTYPE_LINUX_SLL2
-      return LinkHeader{20, frame.read_uint16(0)};
-    case 0:    // LINKTYPE_NULL
-    case 108:  // LINKTYPE_LOOP
-      return LinkHeader{4, get_loopback_ether_type(frame)};
-    case 12:   // DLT_RAW
-    case 14:   // DLT_RAW on OpenBSD
-    case 101:  // LINKTYPE_RAW
-    case 228:  // LINKTYPE_IPV4
-    case 229:  // LINKTYPE_IPV6
-      return LinkHeader{0, get_raw_ether_type(frame)};
-    default:
-      return std::nullopt;
-  }
+  return make_frame_view(frame.bytes, frame.original_length);
 }
 
 template <typename Address>
@@ -267,11 +217,7 @@ ParsedPacket parse_ip_packet(const CapturedFrame& frame, std::size_t link_header
 
 [[gnu::flatten]] ParsedPacket parse_packet(const CapturedFrame& frame) {
   PacketView bytes = get_frame_view(frame);
-  const std::optional<LinkHeader> tagged_header = read_link_header(frame.link_type, bytes);
-  if (!tagged_header) {
-    return kNotIpVerdict;
-  }
-  const auto [header_length, ether_type] = skip_vlan_tags(*tagged_header, bytes);
+  const auto [header_length, ether_type] = find_link_header(frame.link_type, bytes);
   if (ether_type != kIpv4EtherType && ether_type != kIpv6EtherType) {
     return kNotIpVerdict;
   }

@@ -8,7 +8,7 @@
 #include <utility>
 
 #include "base/device_path.h"
-#include "packet/plain_packet.h"
+#include "packet/frame_burst.h"
 
 namespace flowring::bridge {
 namespace {
@@ -140,29 +140,23 @@ inline PendingFrames::FrameId Forwarder::add_pending_frame(const PendingFrame& f
 }
 
 template <typename Address>
-bool Forwarder::append_frame(const Frame& frame, const FramePayload& payload,
-                             std::uint32_t queue_index, DescriptorBatch<Address>& batch) {
-  Descriptor<Address>& descriptor = batch.descriptors[batch.count];
-  if (!parse_plain_packet(payload.bytes, payload.zone, get_checksum_mode(frame), &segment_ends_,
-                          descriptor)) [[unlikely]] {
-    return false;
+void Forwarder::submit_plain_frames(std::span<Descriptor<Address>> descriptors, const Frame* frames,
+                                    std::uint64_t frame_mask, std::uint32_t queue_index) {
+  std::array<PendingFrames::FrameId, kBurstSize> frame_ids;
+  std::size_t count = 0;
+  for (const Descriptor<Address>& descriptor : descriptors) {
+    const Frame& frame = frames[std::countr_zero(frame_mask)];
+    frame_mask &= frame_mask - 1;
+    frame_ids[count] = add_pending_frame({frame.buffer, frame.memory_size, queue_index},
+                                         hasher_.compute_hash(descriptor));
+    if (&descriptor != &descriptors[count]) [[unlikely]] {
+      descriptors[count] = descriptor;
+    }
+    count += frame_ids[count] != PendingFrames::kNoFrame ? 1 : 0;
   }
-  const auto id = add_pending_frame({frame.buffer, frame.memory_size, queue_index},
-                                    hasher_.compute_hash(descriptor));
-  if (id != PendingFrames::kNoFrame) [[likely]] {
-    batch.frame_ids[batch.count++] = id;
-  }
-  return true;
-}
-
-template <typename Address>
-void Forwarder::submit_batch(DescriptorBatch<Address>& batch) {
-  if (const std::size_t count = std::exchange(batch.count, 0); count != 0) {
-    const std::span<const Descriptor<Address>> descriptors(batch.descriptors.data(), count);
-    record_submission({batch.frame_ids.data(), count},
-                      connection_.get_client().submit(ingress_index_, descriptors,
-                                                      packet_ids_.get_next_packet_id()));
-  }
+  record_submission({frame_ids.data(), count},
+                    connection_.get_client().submit(ingress_index_, descriptors.first(count),
+                                                    packet_ids_.get_next_packet_id()));
 }
 
 [[gnu::noinline]] void Forwarder::submit_frame(const Frame& frame, std::uint32_t queue_index) {
@@ -208,23 +202,18 @@ void Forwarder::order_fragments(PendingFrames::FrameId id, PendingFrames::Direct
   connection_.get_client().select_device_path(path_indexes_[state.device_index]);
   std::array<Frame, kBurstSize> frames;
   const std::size_t frame_count = state.queue->receive_frames(frames, state.counts);
-  DescriptorBatch<Ipv4Address> ipv4_batch;
-  DescriptorBatch<Ipv6Address> ipv6_batch;
-  for (const Frame& frame : std::span(frames).first(frame_count)) {
-    FramePayload payload = find_payload(frame.bytes, options_.classifier);
-    const bool is_appended = payload.ether_type == kIpv6EtherType
-                                 ? append_frame(frame, payload, queue_index, ipv6_batch)
-                                 : payload.ether_type == kIpv4EtherType &&
-                                       append_frame(frame, payload, queue_index, ipv4_batch);
-    if (!is_appended) [[unlikely]] {
-      // An earlier frame of this burst may open the connection of this one.
-      submit_batch(ipv4_batch);
-      submit_batch(ipv6_batch);
-      submit_frame(frame, queue_index);
-    }
-  }
-  submit_batch(ipv4_batch);
-  submit_batch(ipv6_batch);
+  static_assert(kBurstSize <= kMaxBurstFrameCount);
+  parse_burst<Frame>(
+      {frames.data(), frame_count}, segment_ends_,
+      [&](const Frame& frame) {
+        LinkPayload payload = find_payload(frame.bytes, options_.classifier);
+        payload.checksum_mode = get_checksum_mode(frame);
+        return payload;
+      },
+      [&](auto descriptors, std::uint64_t frame_mask) {
+        submit_plain_frames(descriptors, frames.data(), frame_mask, queue_index);
+      },
+      [&](std::size_t index) { submit_frame(frames[index], queue_index); });
   return frame_count;
 }
 

@@ -33,14 +33,6 @@ class alignas(64) Forwarder {
     FrameCounts counts;
   };
 
-  /// Frames of one burst that parse_plain_packet() has accepted.
-  template <typename Address>
-  struct DescriptorBatch {
-    std::array<Descriptor<Address>, kBurstSize> descriptors;
-    std::array<PendingFrames::FrameId, kBurstSize> frame_ids;
-    std::size_t count = 0;
-  };
-
   /// Prepares a new Client.
   void configure_client(Client& client);
   ChecksumMode get_checksum_mode(const Frame& frame) const {
@@ -48,12 +40,10 @@ class alignas(64) Forwarder {
   }
   /// Returns the number of frames received.
   std::size_t submit_burst(std::uint32_t queue_index);
-  /// Returns false if the frame needs submit_frame().
+  /// `descriptors` are those of the `frames` in `frame_mask`. Overwrites them.
   template <typename Address>
-  bool append_frame(const Frame& frame, const FramePayload& payload, std::uint32_t queue_index,
-                    DescriptorBatch<Address>& batch);
-  template <typename Address>
-  void submit_batch(DescriptorBatch<Address>& batch);
+  void submit_plain_frames(std::span<Descriptor<Address>> descriptors, const Frame* frames,
+                           std::uint64_t frame_mask, std::uint32_t queue_index);
   void submit_frame(const Frame& frame, std::uint32_t queue_index);
   /// Returns kNoFrame, and discards the frame, if the buffer is full.
   PendingFrames::FrameId add_pending_frame(const PendingFrame& frame,

@@ -52,7 +52,7 @@ void check_classifier_options(const ClassifierOptions& options) {
 
 ParsedPacket classify_frame(ByteSpan frame, ChecksumMode checksum_mode,
                             const ClassifierOptions& options, SegmentEndCache* segment_ends) {
-  const FramePayload payload = find_payload(frame, options);
+  const LinkPayload payload = find_payload(frame, options);
   if (payload.ether_type == kArpEtherType ||
       std::count(options.passed_ether_types.begin(), options.passed_ether_types.end(),
                  payload.ether_type) != 0) {

@@ -3,7 +3,7 @@
 #include <cstdint>
 #include <vector>
 
-#include "packet/link_header.h"
+#include "packet/frame_burst.h"
 #include "packet/packet_parser.h"
 
 namespace flowring::bridge {
@@ -24,14 +24,8 @@ inline constexpr Verdict kBypassVerdict = make_verdict(Action::kAccept, Reason::
 /// Throws std::invalid_argument if a passed EtherType is one that the parser interprets.
 void check_classifier_options(const ClassifierOptions& options);
 
-struct FramePayload {
-  /// What follows the VLAN tags.
-  PacketView bytes;
-  std::uint16_t ether_type;
-  std::uint16_t zone;
-};
-
-inline FramePayload find_payload(ByteSpan frame, const ClassifierOptions& options) {
+/// Returns what follows the VLAN tags.
+inline LinkPayload find_payload(ByteSpan frame, const ClassifierOptions& options) {
   constexpr std::uint16_t kVlanIdMask = 0x0FFF;
   constexpr std::size_t kTagLength = 4;
   PacketView view(frame, frame.size());

@@ -163,6 +163,13 @@ TEST_F(ClientTest, c_api_decides_descriptors_and_frames) {
   ASSERT_EQ(flowring_submit_frame(client.get(), 0, &frame, 8), 1);
   ASSERT_EQ(flowring_poll_results(client.get(), &result, 1, 0), 1);
   EXPECT_EQ(flowring_get_action(result.verdict), FLOWRING_SKIP);
+
+  const std::vector frames(100, frame);
+  ASSERT_EQ(flowring_submit_frames(client.get(), 0, frames.data(), frames.size(), 9), 100);
+  EXPECT_EQ(flowring_submit_frames(client.get(), 0, nullptr, 0, 0), 0);
+  std::array<flowring_result, 101> results{};
+  ASSERT_EQ(flowring_poll_results(client.get(), results.data(), results.size(), 0), 100);
+  EXPECT_EQ(results[99].packet_id, 108);
 }
 
 TEST_F(ClientTest, c_api_reports_a_missing_cluster_directory) {
