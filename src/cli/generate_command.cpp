@@ -160,6 +160,8 @@ void add_worker_options(CLI::App& command, GeneratorOptions& options) {
                    "Packets in flight for each worker; 0 is automatic");
   command.add_option("--burst", options.burst_size,
                      "Most consecutive packets to one interface card; 512, or 2048 if embedded");
+  command.add_flag("--advance-acks", options.advances_acks,
+                   "Advance TCP's acknowledgement numbers, as real traffic does");
   command.add_flag("--local-cards", options.prefers_local_cards,
                    "Prefer this host's interface cards");
   command.add_flag("--embedded", options.is_embedded,

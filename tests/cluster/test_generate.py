@@ -23,6 +23,17 @@ def test_generators_with_one_seed_share_a_cluster(cluster):
     assert cluster.wait_until_balanced()["connection_count"] == 2000
 
 
+def test_advancing_acks_get_the_expected_verdicts(cluster, tmp_path):
+    history_path = tmp_path / "history.tsv"
+    report = cluster.run_json("generate", *SMALL_LOAD, "--advance-acks", "--connection-rate", 500,
+                              "--history", history_path)
+    assert report["probed_connection_count"] == 1000
+    rows = csv.DictReader(history_path.read_text().splitlines(), delimiter="\t")
+    segments = {(row["source_address"], row["source_port"], row["sequence"])
+                for row in rows if (row["protocol"], row["step"]) == ("tcp", "data")}
+    assert len(segments) > len({segment[:2] for segment in segments})
+
+
 def test_history_agrees_with_the_report(cluster, tmp_path):
     history_path = tmp_path / "history.tsv"
     report = cluster.run_json(

@@ -15,8 +15,9 @@ namespace {
 constexpr std::array kKindNames = {"data", "syn", "syn_ack", "fin", "rst"};
 constexpr std::array kClassNames = {"session", "dns",     "short_tcp", "unanswered",
                                     "denied",  "unknown", "flood"};
-constexpr std::array kStepNames = {"first", "first_reply", "handshake_ack", "data",     "keepalive",
-                                   "probe", "fin",         "fin_reply",     "last_ack", "reset"};
+constexpr std::array kStepNames = {
+    "first", "first_reply", "handshake_ack", "data",  "keepalive",       "probe",
+    "fin",   "fin_reply",   "last_ack",      "reset", "ack_before_reset"};
 
 template <typename Address>
 std::array<char, INET6_ADDRSTRLEN> format_address(const Address& address) {
@@ -30,18 +31,22 @@ std::string format_packet(const TupleSpace& tuples, const PendingBatch& batch,
                           std::uint32_t offset) {
   const Packet packet = batch.packets.get_packet(offset);
   const auto format_descriptor = [&](const auto& descriptor) {
-    return fmt::format(
-        "{}\t{}\t{}\t{}\t{}\t{}\t{}\t{}\t{}",
-        descriptor.protocol == ip_protocol::kTcp ? "tcp" : "udp",
-        format_address(descriptor.source_address).data(), descriptor.source_port,
-        format_address(descriptor.destination_address).data(), descriptor.destination_port,
-        kKindNames.at(static_cast<std::size_t>(descriptor.kind)), descriptor.sequence,
-        kClassNames.at(static_cast<std::size_t>(packet.connection_class)),
-        kStepNames.at(static_cast<std::size_t>(packet.step)));
+    const PacketKind kind = packet.step == Step::kReset ? PacketKind::kTcpRst : descriptor.kind;
+    return fmt::format("{}\t{}\t{}\t{}\t{}\t{}\t{}\t{}\t{}",
+                       descriptor.protocol == ip_protocol::kTcp ? "tcp" : "udp",
+                       format_address(descriptor.source_address).data(), descriptor.source_port,
+                       format_address(descriptor.destination_address).data(),
+                       descriptor.destination_port, kKindNames.at(static_cast<std::size_t>(kind)),
+                       descriptor.sequence,
+                       kClassNames.at(static_cast<std::size_t>(packet.connection_class)),
+                       kStepNames.at(static_cast<std::size_t>(packet.step)));
   };
   const unsigned side = batch.packets.side;
-  return batch.is_ipv6 ? format_descriptor(tuples.make_descriptor<Ipv6Address>(packet, side))
-                       : format_descriptor(tuples.make_descriptor<Ipv4Address>(packet, side));
+  const std::uint32_t sequence_offset = batch.packets.sequence_offset;
+  return batch.is_ipv6
+             ? format_descriptor(tuples.make_descriptor<Ipv6Address>(packet, side, sequence_offset))
+             : format_descriptor(
+                   tuples.make_descriptor<Ipv4Address>(packet, side, sequence_offset));
 }
 
 }  // namespace

@@ -49,6 +49,9 @@ struct GeneratorOptions {
   /// place of the profile's distribution.
   std::uint32_t hot_connection_count = 0;
   double hot_packet_fraction = 0.25;
+  /// TCP's numbers advance, as in real traffic. Off by default, so that rates compare with those of
+  /// versions without it; turn it on for absolute figures. See journal/advancing-acks.md.
+  bool advances_acks = false;
 
   double flood_rate = 0;
   FloodKind flood_kind = FloodKind::kSpoofed;

@@ -31,6 +31,8 @@ enum class Step : std::uint8_t {
   kFinReply,
   kLastAck,
   kReset,
+  /// Only if acknowledgements advance: the server's last one, against which kReset is verified.
+  kAckBeforeReset,
 };
 
 /// Identifies a packet within its stream. Its descriptor and its expected verdict follow from it.
@@ -57,7 +59,8 @@ constexpr bool is_follow_up_step(Step step) {
 }
 
 constexpr bool is_reply_step(Step step) {
-  return step == Step::kFirstReply || step == Step::kFinReply || step == Step::kProbe;
+  return step == Step::kFirstReply || step == Step::kFinReply || step == Step::kProbe ||
+         step == Step::kAckBeforeReset;
 }
 
 /// Returns the side on which `packet` must enter. kData and kKeepalive may enter on either.
@@ -104,6 +107,8 @@ struct PacketBatch {
   std::uint8_t side = 0;
   /// See SessionWindow::acquire_epoch().
   std::uint8_t epoch = 0;
+  /// What every TCP endpoint adds to its initial sequence number. 0 only if those never advance.
+  std::uint32_t sequence_offset = 0;
   /// The padding lets a group of 8 start at any offset.
   std::array<std::uint32_t, kCapacity + 7> connection_indices{};
   std::array<ConnectionClass, kCapacity> connection_classes{};

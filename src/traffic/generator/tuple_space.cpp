@@ -70,7 +70,7 @@ struct ConnectionLanes {
   Lanes client_port;
   Lanes server_port;
   Lanes protocol;
-  /// The client's next sequence number. The server's is its complement.
+  /// The client's initial sequence number. The server's is its complement.
   Lanes client_sequence;
 };
 
@@ -127,20 +127,20 @@ ConnectionLanes<Address> make_connections(const PacketLanes& packets, std::uint3
 
 Lanes broadcast_kind(PacketKind kind) { return broadcast_value(static_cast<unsigned>(kind)); }
 
-Lanes get_tcp_kinds(const PacketLanes& packets) {
+Lanes get_tcp_kinds(const PacketLanes& packets, PacketKind reset_kind) {
   const auto is_syn =
       packets.has_step(Step::kFirst) & ~packets.has_class(ConnectionClass::kUnknown);
   const auto is_fin = packets.has_step(Step::kFin) | packets.has_step(Step::kFinReply);
   Lanes kinds = is_syn ? broadcast_kind(PacketKind::kTcpSyn) : broadcast_kind(PacketKind::kData);
   kinds = packets.has_step(Step::kFirstReply) ? broadcast_kind(PacketKind::kTcpSynAck) : kinds;
   kinds = is_fin ? broadcast_kind(PacketKind::kTcpFin) : kinds;
-  return packets.has_step(Step::kReset) ? broadcast_kind(PacketKind::kTcpRst) : kinds;
+  return packets.has_step(Step::kReset) ? broadcast_kind(reset_kind) : kinds;
 }
 
 /// Computes each 32-bit word of 8 descriptors in one register, then transposes the registers.
 template <typename Address>
 void write_descriptors(const PacketLanes& packets, const ConnectionLanes<Address>& connections,
-                       unsigned side, Descriptor<Address>* output) {
+                       unsigned side, std::uint32_t sequence_offset, Descriptor<Address>* output) {
   constexpr std::size_t kAddressWordCount = sizeof(Address) / 4;
   static_assert(offsetof(Descriptor<Address>, kind) == 2 * sizeof(Address) + 7 &&
                 offsetof(Descriptor<Address>, sequence) == 2 * sizeof(Address) + 8);
@@ -161,10 +161,15 @@ void write_descriptors(const PacketLanes& packets, const ConnectionLanes<Address
   const auto [source_port, destination_port] =
       order_endpoints(connections.client_port, connections.server_port);
   const auto is_tcp = connections.protocol == ip_protocol::kTcp;
-  const Lanes kinds = is_tcp ? get_tcp_kinds(packets) : broadcast_kind(PacketKind::kData);
+  // An RST that follows further data is ahead of the last acknowledgement.
+  const PacketKind reset_kind =
+      sequence_offset != 0 ? PacketKind::kTcpRstAtSegmentEnd : PacketKind::kTcpRst;
+  const Lanes kinds =
+      is_tcp ? get_tcp_kinds(packets, reset_kind) : broadcast_kind(PacketKind::kData);
   // An RST carries its sender's sequence number, a SYN nothing, and the others the peer's.
   const Lanes own_sequence = connections.client_sequence ^ reply_mask;
-  const Lanes sequence = packets.has_step(Step::kReset) ? own_sequence : ~own_sequence;
+  const Lanes sequence =
+      (packets.has_step(Step::kReset) ? own_sequence : ~own_sequence) + sequence_offset;
   words[2 * kAddressWordCount] = source_port | destination_port << 16U;
   words[2 * kAddressWordCount + 1] = connections.protocol << 16U | kinds << 24U;
   words[2 * kAddressWordCount + 2] =
@@ -185,9 +190,11 @@ TupleSpace::TupleSpace(const GeneratorOptions& options, std::uint32_t worker_ind
       flood_kind_(options.flood_kind) {}
 
 template <typename Address>
-Descriptor<Address> TupleSpace::make_descriptor(Packet packet, unsigned side) const {
+Descriptor<Address> TupleSpace::make_descriptor(Packet packet, unsigned side,
+                                                std::uint32_t sequence_offset) const {
   PacketBatch batch;
   batch.side = static_cast<std::uint8_t>(side);
+  batch.sequence_offset = sequence_offset;
   batch.append_control_packet(packet);
   std::array<Descriptor<Address>, kLaneCount> descriptors{};
   make_descriptors(batch, descriptors.data());
@@ -196,10 +203,11 @@ Descriptor<Address> TupleSpace::make_descriptor(Packet packet, unsigned side) co
 
 template <typename Address>
 void TupleSpace::make_descriptors(const PacketBatch& batch, Descriptor<Address>* output) const {
-  const auto write_group = [&](std::uint32_t offset, Lanes classes, Lanes steps) {
+  const auto write_group = [&](std::uint32_t offset, Lanes classes, Lanes steps,
+                               std::uint32_t sequence_offset) {
     const PacketLanes packets = {load_lanes(&batch.connection_indices[offset]), classes, steps};
     write_descriptors(packets, make_connections<Address>(packets, tag_, flood_kind_), batch.side,
-                      output + offset);
+                      sequence_offset, output + offset);
   };
   const Lanes data_class = broadcast_value(static_cast<unsigned>(ConnectionClass::kSession));
   const Lanes data_step = broadcast_value(static_cast<unsigned>(Step::kData));
@@ -207,16 +215,19 @@ void TupleSpace::make_descriptors(const PacketBatch& batch, Descriptor<Address>*
   for (; offset < batch.control_count; offset += kLaneCount) {
     const auto is_control = Lanes{0, 1, 2, 3, 4, 5, 6, 7} < batch.control_count - offset;
     write_group(offset, is_control ? load_lanes(&batch.connection_classes[offset]) : data_class,
-                is_control ? load_lanes(&batch.steps[offset]) : data_step);
+                is_control ? load_lanes(&batch.steps[offset]) : data_step, batch.sequence_offset);
   }
   // With a constant class and step, the compiler removes most of the work.
-  for (; offset < batch.packet_count; offset += kLaneCount) {
-    write_group(offset, data_class, data_step);
-  }
+  const auto write_data_groups = [&](std::uint32_t sequence_offset) {
+    for (; offset < batch.packet_count; offset += kLaneCount) {
+      write_group(offset, data_class, data_step, sequence_offset);
+    }
+  };
+  batch.sequence_offset == 0 ? write_data_groups(0) : write_data_groups(batch.sequence_offset);
 }
 
-template Ipv4Descriptor TupleSpace::make_descriptor(Packet, unsigned) const;
-template Ipv6Descriptor TupleSpace::make_descriptor(Packet, unsigned) const;
+template Ipv4Descriptor TupleSpace::make_descriptor(Packet, unsigned, std::uint32_t) const;
+template Ipv6Descriptor TupleSpace::make_descriptor(Packet, unsigned, std::uint32_t) const;
 template void TupleSpace::make_descriptors(const PacketBatch&, Ipv4Descriptor*) const;
 template void TupleSpace::make_descriptors(const PacketBatch&, Ipv6Descriptor*) const;
 

@@ -18,8 +18,10 @@ class TupleSpace {
   /// The spaces of one run have consecutive tags, from a base that `seed` and `run_id` select.
   TupleSpace(const GeneratorOptions& options, std::uint32_t worker_index);
 
+  /// See PacketBatch for `side` and `sequence_offset`.
   template <typename Address>
-  Descriptor<Address> make_descriptor(Packet packet, unsigned side) const;
+  Descriptor<Address> make_descriptor(Packet packet, unsigned side,
+                                      std::uint32_t sequence_offset = 0) const;
 
   /// Writes `batch.packet_count` descriptors to `output`, and overwrites it up to the next multiple
   /// of 8.

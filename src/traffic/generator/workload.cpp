@@ -32,9 +32,18 @@ std::optional<Step> get_next_step(Packet packet) {
       return Step::kFinReply;
     case Step::kFinReply:
       return Step::kLastAck;
+    case Step::kAckBeforeReset:
+      return Step::kReset;
     default:
       return std::nullopt;
   }
+}
+
+/// Sequence numbers follow the clock, so they need no state. At 122 kB/s, an RST has 0.5 s to stay
+/// within 65,535 of the last ACK, and a connection may be idle for over two hours within 2^30.
+std::uint32_t compute_sequence_offset(TimePoint now) {
+  constexpr unsigned kNanosecondsPerByteShift = 13;
+  return static_cast<std::uint32_t>(to_monotonic_ns(now) >> kNanosecondsPerByteShift) | 1U;
 }
 
 bool is_session_handshake(Packet packet) {
@@ -46,6 +55,7 @@ bool is_session_handshake(Packet packet) {
 Workload::Workload(const StreamConfig& config, const GeneratorOptions& options, TimePoint now)
     : config_(config),
       queue_limit_(std::max(options.get_max_burst_size(), kMinQueueLimit)),
+      advances_acks_(options.advances_acks),
       random_(config.seed),
       sessions_(config.session_count, config.hot_count),
       sweeps_{KeepaliveSweep(false, options.udp_timeout_s, now),
@@ -67,6 +77,7 @@ void Workload::start_phase(Phase phase, TimePoint now) {
   batch.packet_count = 0;
   batch.control_count = 0;
   batch.side = static_cast<std::uint8_t>(side);
+  batch.sequence_offset = advances_acks_ ? compute_sequence_offset(now) : 0;
   Fifo<Packet>& queue = queues_[side];
   const std::size_t queued_count = std::min<std::size_t>(queue.get_size(), PacketBatch::kCapacity);
   for (const Packet packet : queue.get_values().first(queued_count)) {
@@ -229,7 +240,8 @@ void Workload::append_closes(PacketBatch& batch, std::uint32_t due_count) {
     }
     --close_credit_;
     if (is_tcp_session(*index)) {  // A QUIC session ends by its idle timeout.
-      const Step step = random_.draw_below(kClosesPerReset) == 0 ? Step::kReset : Step::kFin;
+      const Step reset_step = advances_acks_ ? Step::kAckBeforeReset : Step::kReset;
+      const Step step = random_.draw_below(kClosesPerReset) == 0 ? reset_step : Step::kFin;
       route_packet({*index, ConnectionClass::kSession, step}, batch);
     }
   }

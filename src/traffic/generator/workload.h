@@ -64,6 +64,7 @@ class Workload {
   /// No connection starts while the other side has this many packets queued. A limit below the
   /// burst size would slow only the larger address family, and so change the mix.
   std::size_t queue_limit_;
+  bool advances_acks_;
   Random random_;
   SessionWindow sessions_;
   std::array<KeepaliveSweep, 2> sweeps_;

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "conntrack/tcp_sequence.h"
 #include "model_cluster.h"
 #include "traffic/generator/history.h"
 #include "traffic/generator/report.h"
@@ -127,6 +128,46 @@ TEST_F(GeneratorTest, NewConnectionsHaveTheMobileMixAndEndAsFastAsTheyOpen) {
               return (record.ingress_masks[0] & record.ingress_masks[1]) != 0;
             }),
             0);
+}
+
+TEST_F(GeneratorTest, AdvancingAcksReachTheRecords) {
+  for (const bool advances_acks : {false, true}) {
+    cluster.records.clear();
+    options.advances_acks = advances_acks;
+    options.connection_rate = 0;
+    options.duration_s = 2;
+    std::unordered_map<std::string, Record> opened_records;
+    cluster.handle_load_start = [&] { opened_records = cluster.records; };
+    ASSERT_EQ(run_workers(), 0) << cluster.messages;
+    ASSERT_EQ(opened_records.size(), 2000U);
+    for (const auto& [key, record] : opened_records) {
+      // The probe is the server's last segment.
+      const RecordValue& value = cluster.records.at(key).value;
+      const std::size_t direction = value.is_origin_reversed() ? 0 : 1;
+      if (value.state == RecordState::kEstablished) {
+        ASSERT_NEAR(value.max_ack[direction] - record.value.max_ack[direction],
+                    advances_acks ? 2 * 122'000 : 0, advances_acks ? 5000 : 0);
+      }
+    }
+  }
+}
+
+TEST_F(GeneratorTest, ResetsCloseConnectionsWhoseAcksAdvance) {
+  options.advances_acks = true;
+  options.history_path = "history.tsv";
+  // Most connections are idle for seconds before they close.
+  options.packet_rate = 5000;
+  options.connection_rate = 1000;
+  options.duration_s = 5;
+  cluster.resend_probability = 0.01;
+  ASSERT_EQ(run_workers(), 0) << cluster.messages;
+  EXPECT_NEAR(count_records(RecordState::kEstablished), 2000 * 9 / 14.0, 5);
+  EXPECT_NEAR(count_records([](const Record& record) {
+                return record.value.state == RecordState::kClosed && is_fully_closed(record.value);
+              }),
+              5000 * 0.99 * 0.45 * 0.2, 60);
+  EXPECT_THAT(cluster.history,
+              testing::AllOf(HasSubstr("\tack_before_reset\taccept"), HasSubstr("\trst\t")));
 }
 
 TEST_F(GeneratorTest, ClosedLoopKeepsTheFamilyRatioAndTheWindow) {
