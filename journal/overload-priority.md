@@ -1,5 +1,7 @@
 # Priority under CPU overload
 
+The delays of 75 and 100 ms are superseded by [closed-loop-refusals.md](closed-loop-refusals.md).
+
 ## Problem
 
 An admitted flood packet costs an insertion, a replicated write, an acknowledgement, a deferred reply,

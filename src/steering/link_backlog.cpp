@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "cluster/overload_delay.h"
+
 namespace flowring {
 namespace {
 
@@ -53,11 +55,13 @@ LinkBacklog::Congestion LinkBacklog::record_draining_tick(const QueueState& queu
     return Congestion::kRefuseAll;
   }
   // Refusals cannot shorten a queue that the clients' windows limit. But one that starts long
-  // reaches kRefuseAll before it has grown.
-  const bool has_grown = 2 * queue.pending_count > 3 * early_pending_count_;
-  return queueing_delay > (has_grown ? kMaxGrowingQueueDelay : kMaxConstantQueueDelay)
-             ? Congestion::kRefuseOpening
-             : Congestion::kNone;
+  // reaches kRefuseAll before it has grown. Such a queue also grows until it holds those windows.
+  const bool is_growing_overload =
+      queueing_delay > kMaxGrowingQueueDelay &&
+      2 * queue.pending_count > 3 * early_pending_count_ &&
+      predict_queueing_delay(queue, now) > get_overload_delay(max_hold);
+  return is_growing_overload || queueing_delay > kMaxConstantQueueDelay ? Congestion::kRefuseOpening
+                                                                        : Congestion::kNone;
 }
 
 Duration LinkBacklog::predict_queueing_delay(const QueueState& queue, TimePoint now) {

@@ -3,6 +3,8 @@
 #include <cmath>
 #include <utility>
 
+#include "cluster/overload_delay.h"
+
 namespace flowring {
 namespace {
 
@@ -16,9 +18,9 @@ constexpr std::uint64_t kHysteresisDivisor = 8;
 /// The limit of a replica's unacknowledged creations, relative to that of the queue.
 constexpr std::uint64_t kReplicaBacklogFactor = 16;
 
-/// Every new connection is refused behind this standing delay, if the queue is kRefuseAllFactor
-/// above its limit.
-constexpr Duration kRefuseAllDelay = std::chrono::milliseconds(100);
+/// Every new connection is refused once a standing delay reaches get_overload_delay(). A delay
+/// stands while it is above this one, with a queue that is kRefuseAllFactor above its limit.
+constexpr Duration kMinStandingDelay = std::chrono::milliseconds(100);
 constexpr std::uint64_t kRefuseAllFactor = 4;
 
 /// The share never falls below this one plus a multiple of the share of recent confirmations. So a
@@ -125,13 +127,14 @@ void BacklogMonitor::finish_window(TimePoint now) {
                             ? settings_.max_stall / kExtendedLeaseDivisor
                             : Duration{};
   const bool is_delayed =
-      window.has_long_queue(kRefuseAllFactor * limit) && delay > kRefuseAllDelay;
+      window.has_long_queue(kRefuseAllFactor * limit) && delay > kMinStandingDelay;
   delayed_window_count_ = is_delayed ? delayed_window_count_ + 1 : 0;
   if (delayed_window_count_ == 1) {
     first_delay_ = delay;
   }
   // After a stall or a failover, the delay starts at its maximum and falls.
-  if (delayed_window_count_ >= kStandingWindowCount && delay >= first_delay_) {
+  if (delayed_window_count_ >= kStandingWindowCount &&
+      delay >= std::max(first_delay_, get_overload_delay(settings_.max_hold))) {
     level_ = OverloadLevel::kRefuseAll;
   } else {
     level_ = now < refusal_end_time_ ? OverloadLevel::kRefuseHeavy : OverloadLevel::kNone;

@@ -290,6 +290,26 @@ TEST_F(LargeBufferRouterTest, growing_queue_refuses_a_syn_flood_only_if_the_card
   EXPECT_THAT(verdicts, ElementsAre(Pair(syn_number, kOverload)));
 }
 
+TEST_F(LargeBufferRouterTest, closed_loop_that_accumulates_at_one_card_refuses_nothing) {
+  // The card answers one batch of 340 packets in 20 ms. Twice as many arrive until the client's
+  // window is full, which then takes 200 ms to answer.
+  sink.blocked_peers = {kCardA};
+  for (int time_ms = 1; time_ms <= 1000; ++time_ms) {
+    now += 1ms;
+    for (int index = 0; index < 34 && router.get_pending_count() < 3400; ++index) {
+      submit_packet(0, PacketKind::kTcpSyn);
+    }
+    if (time_ms % 20 == 0) {
+      sink.nearly_full_peers = std::exchange(sink.blocked_peers, {});
+      answer_all(receive_batch(kCardA), kAccept);
+    }
+    router.record_activity(kCardA);
+    router.process_tick(now);
+    run_duty_cycle();
+    ASSERT_EQ(verdicts.size(), time_ms / 20 * 340) << time_ms;
+  }
+}
+
 TEST_F(LargeBufferRouterTest, growing_queue_refuses_and_counts_an_init_flood) {
   grow_queues();
   for (int index = 0; index < 1000; ++index) {

@@ -157,6 +157,17 @@ TEST_F(BacklogMonitorTest, closed_loop_refuses_only_heavy_addresses) {
   EXPECT_EQ(run_cycles(60s, 8000, 20ms), OverloadLevel::kRefuseHeavy);
 }
 
+// The windows of all clients accumulate at the slowest card, and the delay then stays constant.
+TEST_F(BacklogMonitorTest, closed_loop_that_accumulates_at_one_card_refuses_only_heavy_addresses) {
+  EXPECT_EQ(run_cycles(1s, 8000, 0ms, 220us), OverloadLevel::kRefuseHeavy);
+  EXPECT_EQ(run_cycles(10s, 8000, 220ms), OverloadLevel::kRefuseHeavy);
+}
+
+TEST_F(BacklogMonitorTest, short_max_hold_lowers_the_delay_that_refuses_all) {
+  settings_.max_hold = 400ms;
+  EXPECT_EQ(run_cycles(1s, 8000, 120ms), OverloadLevel::kRefuseAll);
+}
+
 TEST_F(BacklogMonitorTest, draining_a_long_stall_refuses_only_heavy_addresses) {
   run_cycles(1s, 20);
   now_ += 600ms;
