@@ -143,7 +143,7 @@ class ConnectionChecker:
                      if (packet.kind, packet.source) == ("first_fragment", fragment.source))
         wait_ms = (fragment.receive_ns - fragment.send_ns) / MIN_NS_PER_CARD_MS
         is_orphan = (fragment.reason == "unknown"
-                     and wait_ms >= self._settings["fragment_timeout_ms"])
+                     and wait_ms >= self._settings["max_hold_ms"] * 7 / 8)
         if {first.verdict, fragment.verdict} == {"accept", "drop"} and not is_orphan:
             yield Violation("fragment_verdicts_differ", f"{fragment} and {first}")
 

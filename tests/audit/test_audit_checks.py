@@ -11,7 +11,7 @@ from recording import HISTORY_COLUMNS, parse_history
 SETTINGS = {f"{name}_timeout_ms": seconds * 1000 for name, seconds in {
     "tcp_half_open": 10, "tcp_established": 7440, "tcp_half_closed": 240, "tcp_closed": 10,
     "udp_unreplied": 30, "udp_replied": 120, "dns": 10}.items()}
-SETTINGS |= {"max_hold_ms": 1000, "fragment_timeout_ms": 500}
+SETTINGS |= {"max_hold_ms": 1000}
 REPORT_COUNTS = ("wrong_verdict_count", "lost_connection_count", "unanswered_packet_count",
                  "refused_saved_packet_count", "refused_connection_count", "aborted")
 # A packet is: send_ms receive_ms direction kind verdict reason. Each direction has its own ingress.
@@ -117,7 +117,7 @@ def test_tcp_history(run_checks, packets, states, expected):
     ([*EXPIRED_DNS, "60002 60003 out data accept new", "60004 60005 in data accept established"],
      ["replied"], 53, None),
     ([FRAGMENT, "0 2 out later_fragment accept new"], ["unreplied"], 443, None),
-    ([FRAGMENT, "0 500 out later_fragment drop unknown"], ["unreplied"], 443, None),
+    ([FRAGMENT, "0 875 out later_fragment drop unknown"], ["unreplied"], 443, None),
     ([FRAGMENT, "0 2 out later_fragment drop unknown"], ["unreplied"], 443,
      "fragment_verdicts_differ"),
 ])

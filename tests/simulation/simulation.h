@@ -14,8 +14,6 @@ struct Expectations {
   Duration max_delay = Duration::max();
   /// Fragment requests have no effect of their own, and may always be sent again.
   bool allows_resends = true;
-  /// A fault has outlasted the fragment timeout, or may have.
-  bool allows_orphans = false;
 };
 
 /// A cluster with its clients and all checks. Each method throws Violation when one fails.

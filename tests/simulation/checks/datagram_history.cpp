@@ -21,7 +21,8 @@ bool holds_for_each_fragment(const DatagramHistory& datagram, const Predicate& p
   return true;
 }
 
-std::string find_wrong_verdict(const DatagramHistory& datagram, Duration fragment_timeout) {
+std::string find_wrong_verdict(const DatagramHistory& datagram, Duration max_hold) {
+  const Duration orphan_timeout = max_hold * 7 / 8;
   const TimePoint start_time =
       std::ranges::min(datagram.operations, {}, &FragmentOperation::start_time).start_time;
   bool has_accepted_fragment = false;
@@ -30,8 +31,8 @@ std::string find_wrong_verdict(const DatagramHistory& datagram, Duration fragmen
     const Verdict verdict = *operation.verdict;
     has_accepted_fragment |= get_action(verdict) == Action::kAccept;
     if (verdict == kDropUnknown) {
-      if (operation.end_time - start_time < fragment_timeout * 99 / 100) {  // Clocks drift.
-        return "an orphan before the fragment timeout";
+      if (operation.end_time - start_time < orphan_timeout * 99 / 100) {  // Clocks drift.
+        return "an orphan before its timeout";
       }
     } else if (get_action(verdict) == Action::kRefused || get_action(verdict) == Action::kTimeout) {
       continue;
@@ -58,8 +59,7 @@ std::string find_wrong_verdict(const DatagramHistory& datagram, Duration fragmen
 std::string find_broken_expectation(const DatagramHistory& datagram,
                                     const Expectations& expectations) {
   const TimePoint completion_time = datagram.get_completion_time();
-  if (completion_time == TimePoint::max() || expectations.allows_unavailability ||
-      expectations.allows_orphans) {
+  if (completion_time == TimePoint::max() || expectations.allows_unavailability) {
     return "";
   }
   const auto has_verdict = [&](const FragmentOperation& operation) {
@@ -98,9 +98,9 @@ std::string format_datagram(const DatagramHistory& datagram) {
 }
 
 void check_datagram(const DatagramHistory& datagram, const Expectations& expectations,
-                    Duration fragment_timeout) {
-  for (const std::string& defect : {find_wrong_verdict(datagram, fragment_timeout),
-                                    find_broken_expectation(datagram, expectations)}) {
+                    Duration max_hold) {
+  for (const std::string& defect :
+       {find_wrong_verdict(datagram, max_hold), find_broken_expectation(datagram, expectations)}) {
     if (!defect.empty()) {
       throw Violation("fragments got {}: {}", defect, format_datagram(datagram));
     }

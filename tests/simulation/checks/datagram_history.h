@@ -40,6 +40,6 @@ std::string format_datagram(const DatagramHistory& datagram);
 
 /// Requires that all operations have ended. Throws Violation.
 void check_datagram(const DatagramHistory& datagram, const Expectations& expectations,
-                    Duration fragment_timeout);
+                    Duration max_hold);
 
 }  // namespace flowring::simulation

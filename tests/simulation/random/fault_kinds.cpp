@@ -177,10 +177,6 @@ void FaultInjector::cut_host(MemberProcess& target) {
 }
 
 void FaultInjector::cut_link(MemberProcess& target) {
-  // The controller can take five suspicion timeouts to resolve the cut of a single link.
-  const Settings& settings = cluster_.config.settings;
-  simulation_.expectations.allows_orphans =
-      settings.fragment_timeout <= 5 * settings.suspicion_timeout;
   const Process* peer = random_.draw_element(list_processes());
   const bool is_symmetric = random_.draw_boolean(0.3);
   add_temporary_cut(fmt::format("{} to {}, is_symmetric={}", target.name, peer->name, is_symmetric),

@@ -123,8 +123,7 @@ void FragmentWorkload::finish_datagram(Source& source) {
   if (environment.trace_level > 0) {
     environment.write_trace("{}", format_datagram(datagram));
   }
-  check_datagram(datagram, simulation_.expectations,
-                 simulation_.cluster.config.settings.fragment_timeout);
+  check_datagram(datagram, simulation_.expectations, simulation_.cluster.config.settings.max_hold);
   for (const FragmentOperation& operation : datagram.operations) {
     environment.count_probe("fragment " + format_verdict(*operation.verdict));
     // The owner may still hold a request that has timed out.

@@ -38,9 +38,6 @@ ClusterConfig draw_cluster_config(Random& random, Profile profile) {
   config.client_count = random.draw_integer(2, 3);
   config.snapshot_interval = random.draw_element(std::array{2, 16, 1024});
   config.settings.lease_duration = random.draw_element(std::array{8ms, 20ms, 20ms, 80ms});
-  if (config.settings.lease_duration <= 20ms && random.draw_boolean(0.5)) {
-    config.settings.fragment_timeout = 3 * config.settings.suspicion_timeout;  // As `up` chooses.
-  }
   config.settings.max_open_transfers = random.draw_element(std::array{2, 32});
   config.settings.max_open_backfills = random.draw_element(std::array{2, 256});
   config.network = draw_network_config(random, profile);

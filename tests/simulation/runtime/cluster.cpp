@@ -12,7 +12,6 @@ Settings make_short_settings() {
   settings.max_stall = 75ms;
   settings.heartbeat_interval = 50ms;
   settings.heartbeat_timeout = 200ms;
-  settings.fragment_timeout = 150ms;
   settings.rejoin_delay = 40ms;
   settings.dead_member_retention = 1s;
   settings.timeouts.tcp_half_open_ms = 450;

@@ -162,23 +162,37 @@ TEST_F(FragmentScenarioTest, datagram_does_not_expire_while_its_last_request_wai
   cut_link(b_, a_);
   environment_.run_for(settings.lease_duration);
   submit_first_fragment();
-  environment_.run_for(settings.fragment_timeout);
+  environment_.run_for(settings.max_hold / 2);
   EXPECT_THAT(verdicts_, Each(Eq(std::nullopt)));
   crash_and_repair(b_, c_);
   simulation_.wait_for_results();
   EXPECT_THAT(verdicts_, Each(Optional(kAcceptNew)));
 }
 
-TEST_F(FragmentScenarioTest, orphan_expires_as_soon_as_its_owner_has_a_lease_again) {
-  const Settings& settings = cluster_.config.settings;
+TEST_F(FragmentScenarioTest, datagram_survives_a_cut_that_delays_one_of_its_fragments) {
+  const Duration max_hold = cluster_.config.settings.max_hold;
+  save_connection();
+  for (Duration length = max_hold / 10; length <= max_hold * 8 / 10; length += max_hold / 10) {
+    verdicts_ = {};
+    share_last_fragment();
+    const auto request_cut = cut_data(interface_, a_);
+    submit_fragment(0, kFirstIngress);
+    environment_.run_for(length);
+    network_.remove_cut(request_cut);
+    simulation_.wait_for_results();
+    ASSERT_THAT(verdicts_, Each(Optional(kAcceptEstablished))) << "length_ms=" << length / 1ms;
+  }
+}
+
+// If the wait restarted at the next owner, the interface card would end it with `timeout`.
+TEST_F(FragmentScenarioTest, move_does_not_change_when_an_orphan_is_dropped) {
+  const Duration max_hold = cluster_.config.settings.max_hold;
   share_last_fragment();
-  const auto lease_cut = cut_link(b_, a_);
-  environment_.run_for(settings.lease_duration);
-  submit_packet(flow_.make_lookup());
-  environment_.run_for(settings.fragment_timeout);
+  environment_.run_for(max_hold / 3);
+  commit_step(StepKind::kTransfer, b_);
+  environment_.run_for(max_hold / 2);
   EXPECT_EQ(verdicts_[1], std::nullopt);
-  network_.remove_cut(lease_cut);
-  environment_.run_for(2 * settings.suspicion_timeout);
+  simulation_.wait_for_results();
   EXPECT_EQ(verdicts_[1], kDropUnknown);
 }
 

@@ -113,7 +113,7 @@ TYPED_TEST(FragmentTrackerTest, incomplete_datagram_has_no_verdict_and_creates_n
   for (const std::size_t client_index : {0, 1}) {
     this->submit_fragment(kFirst);
     this->submit_fragment(kMiddle, kAccepted, client_index);
-    this->advance_time(this->cluster_.settings.fragment_timeout);
+    this->advance_time(this->cluster_.settings.max_hold * 7 / 8);
     EXPECT_THAT(this->cluster_.verdicts, Each(Eq(std::nullopt)));
     EXPECT_THAT(this->take_verdicts(), Each(kOrphan));
     EXPECT_THAT(this->cluster_.connections.records, IsEmpty());
@@ -176,13 +176,13 @@ TYPED_TEST(FragmentTrackerTest, late_duplicate_joins_the_next_datagram_as_in_lin
   EXPECT_THAT(this->take_verdicts(), ElementsAre(kAccepted, kAccepted, kDenied, kDenied, kOrphan));
 }
 
-TYPED_TEST(FragmentTrackerTest, duplicate_joins_no_datagram_after_the_fragment_timeout) {
+TYPED_TEST(FragmentTrackerTest, duplicate_joins_no_datagram_after_the_orphan_timeout) {
   for (const std::size_t client_index : {0, 1}) {
     this->submit_fragment(kFirst, kAccepted);
     this->submit_fragment(kRemainder, kAccepted);
     this->expect_datagram_verdicts();
     this->submit_fragment(kFirst, kAccepted);
-    this->advance_time(this->cluster_.settings.fragment_timeout + 10ms);
+    this->advance_time(this->cluster_.settings.max_hold * 7 / 8 + 10ms);
     this->submit_fragment(kRemainder, kDenied, client_index);
     this->advance_time(10ms);
     this->submit_fragment(kFirst, kDenied);
