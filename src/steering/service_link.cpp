@@ -124,7 +124,7 @@ bool ServiceLink::send_requests(Context& context, TimePoint now) {
   const bool has_device_paths = (context.request_flags & RequestsHeader::kDevicePathsFlag) != 0;
   const std::size_t added_size =
       sizeof(std::uint64_t) + (has_device_paths ? sizeof(DevicePathId) : 0) +
-      (has_waits ? sizeof(std::uint16_t) : 0) + (has_attempt_ages ? sizeof(std::uint16_t) : 0) +
+      (has_waits ? 2 * sizeof(std::uint16_t) : 0) + (has_attempt_ages ? sizeof(std::uint16_t) : 0) +
       (has_extensions ? sizeof(std::uint32_t) : 0);
   if (end - message.data() + packet_count * added_size > message.size()) [[unlikely]] {
     return send_batch(context, packet_count / 2, now);
@@ -145,6 +145,9 @@ bool ServiceLink::send_requests(Context& context, TimePoint now) {
   }
   if (has_waits) [[unlikely]] {
     write_column(get_wait_ms);
+    write_column([&](PendingPacket packet) {
+      return to_saturated_ms(now - context.pool.get_arrival_time(packet));
+    });
   }
   if (has_attempt_ages) [[unlikely]] {
     write_column(get_attempt_age_ms);

@@ -32,8 +32,8 @@ struct RequestsHeader {
   /// are 0.
   static constexpr std::uint8_t kDevicePathsFlag = 2;
   /// A bit of `header.flags`: a std::uint16_t for each request comes next, the milliseconds from
-  /// its submission in a client until the batch was sent. Otherwise all are below `max_hold` over
-  /// kShortWaitDivisor.
+  /// its submission in a client until the batch was sent. Another for each follows, from its
+  /// arrival at the interface card. Otherwise all are below `max_hold` over kShortWaitDivisor.
   static constexpr std::uint8_t kWaitsFlag = 4;
   static constexpr int kShortWaitDivisor = 32;
   /// A bit of `header.flags`: another std::uint16_t for each request comes next, the milliseconds

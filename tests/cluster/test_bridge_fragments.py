@@ -30,7 +30,7 @@ def build_fragment_frames(flow, identifier, words=(0x0800,)):
 
 
 def test_fragment_does_not_pass_from_a_denied_device(topology, cluster):
-    cluster.run("settings", "set", "fragment_timeout_ms=5000", "max_hold_ms=6000")
+    cluster.run("settings", "set", "max_hold_ms=6000")
     load_rules(cluster, "iifgroup 1 accept")
     bridge = start_bridge(cluster)
     first, last = build_fragment_frames(FLOW, 1)
@@ -71,7 +71,7 @@ def test_threads_keep_fragmented_and_whole_datagrams_in_order(topology, cluster)
 
 
 def test_packet_does_not_overtake_a_datagram_with_spaced_fragments(topology, cluster):
-    cluster.run("settings", "set", "fragment_timeout_ms=5000", "max_hold_ms=6000")
+    cluster.run("settings", "set", "max_hold_ms=6000")
     start_bridge(cluster)
     first, last = FLOW.build_fragments(TCP, FLOW.build_tcp(SYN, 0, 0, 100)[20:], identifier=1)
     first, marker, last, reset = (build_frame(packet, 0x0800) for packet in (
@@ -89,7 +89,7 @@ def test_early_fragment_displaces_the_oldest_orphan(
     cluster = create_cluster(topology.firewall.command_prefix)
     cluster.bridge_options = ()
     cluster.run_up("--service-cards", 3)
-    cluster.run("settings", "set", "fragment_timeout_ms=29000", "max_hold_ms=30000",
+    cluster.run("settings", "set", "max_hold_ms=30000",
                 *(f"{name}_timeout_ms=600000" for name in (
                     "tcp_half_open", "tcp_half_closed", "tcp_closed",
                     "udp_unreplied", "udp_replied", "icmp", "other", "dns")))

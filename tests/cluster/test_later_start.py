@@ -42,11 +42,6 @@ def test_up_checks_its_options_against_the_stored_settings(cluster):
     assert "max_hold_ms=1" in cluster.run_failing("up", "--capacity=10k", "--set=max_hold_ms=1")
 
 
-def test_named_hold_time_keeps_the_chosen_fragment_timeout(start_cluster):
-    cluster = start_cluster("--metadata-store=etcd", "--set", "max_hold_ms=9000")
-    assert cluster.run_json("settings", "show")["fragment_timeout_ms"] > 2000
-
-
 def test_controller_restarts_without_the_policy_file_of_its_start(cluster, tmp_path):
     path = tmp_path / "policy.nft"
     path.write_text(cluster.run("policy", "show").stdout)
@@ -98,7 +93,7 @@ def test_card_add_counts_the_unallocated_tables_of_other_cards(create_cluster, t
 def test_join_succeeds_if_the_timeouts_cannot_be_raised(start_cluster, create_cluster):
     first_host = start_cluster("--host=host1", "--capacity=100k")
     first_host.run("settings", "set", "max_hold_ms=1000", "suspicion_timeout_ms=100",
-                   "lease_duration_ms=50", "fragment_timeout_ms=500", "dns_timeout_ms=1100")
+                   "lease_duration_ms=50", "dns_timeout_ms=1100")
     second_host = create_cluster(("taskset", "-c", min(os.sched_getaffinity(0))))
     result = second_host.run(*first_host.get_join_arguments(), "--host=host2",
                              "--service-cards=8", "--interface-cards=0")

@@ -51,14 +51,14 @@ def test_checksums_are_verified_on_request_unless_offloaded(cluster):
 
 
 def test_fragments_meet_through_the_cluster_and_free_their_identifier(cluster, tmp_path):
-    cluster.run("settings", "set", "fragment_timeout_ms=8000", "max_hold_ms=9000")
+    cluster.run("settings", "set", "max_hold_ms=9000")
     fragments = CLIENT.build_fragments(UDP, CLIENT.pack_udp(150), identifier=1)
     clients = []
     for index, fragment in enumerate(fragments):
         (tmp_path / f"{index}.pcap").write_bytes(pack_capture([fragment]))
         clients.append(cluster.start("replay", tmp_path / f"{index}.pcap"))
     assert [parse_verdicts(client.communicate(timeout=60)[0]) for client in clients] == [[NEW]] * 3
-    cluster.run("settings", "set", "fragment_timeout_ms=100")
+    cluster.run("settings", "set", "max_hold_ms=2000")
     assert replay_packets(cluster, fragments[1:]) == [UNKNOWN] * 2
     assert cluster.run("conntrack", "-C").stdout.split() == ["1"]
 
@@ -87,7 +87,7 @@ def test_orphans_between_the_fragments_of_a_datagram_change_no_verdict(cluster):
 
 def test_fragments_at_two_clients_keep_their_verdicts_while_cards_fail(start_cluster):
     cluster = start_cluster("--interface-cards", 6)
-    cluster.run("settings", "set", "fragment_timeout_ms=2000", "max_hold_ms=2500")
+    cluster.run("settings", "set", "max_hold_ms=2500")
     status, random = cluster.get_status(), Random(1)
     # Every round reuses the identifiers of the previous one.
     victims = dict(zip(range(10, 30, 3),

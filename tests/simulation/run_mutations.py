@@ -313,8 +313,10 @@ MUTATIONS = {
         "service/datapath/fragment_table.cpp", "may_be_known = is_resent ||", "may_be_known ="),
     "fragment_redirect": Edit(
         "service/service_card.cpp", "executor_.redirect_fragments(change.partitions);", ""),
-    "fragment_expiry_without_lease": Edit(
-        "service/datapath/fragment_table.cpp", "expiry_time = datagram.deadline;", ""),
+    "fragment_orphan_timeout": Edit(
+        "service/datapath/fragment_table.h", "settings.max_hold / 8", "settings.max_hold / 2"),
+    "fragment_timeout_restart": Edit(
+        "service/datapath/fragment_table.cpp", "fragment.origin.interface_wait_ms", "0"),
     "fragment_withdrawal": Edit(
         "service/datapath/fragment_table.cpp", "withdraw_part(key, request.part_id, now);", ""),
     "domain_placement": Edit(

@@ -100,14 +100,6 @@ ClusterPlan plan_cluster(const ClusterOptions& options, const HostState& previou
   state.previously_used_etcd = previous_state.uses_etcd;
   state.is_initialized = previous_state.is_initialized;
   if (state.uses_etcd) plan.timeouts = add_election_allowance(plan.timeouts);
-  if (const auto hold = options.settings.find("max_hold_ms"); hold != options.settings.end()) {
-    // The chosen fragment timeout must stay below the operator's max_hold_ms.
-    const std::uint64_t hold_ms = std::strtoull(hold->second.c_str(), nullptr, 10);
-    const auto timeout = plan.timeouts.find("fragment_timeout_ms");
-    if (timeout != plan.timeouts.end() && hold_ms > 1 && std::stoull(timeout->second) >= hold_ms) {
-      timeout->second = std::to_string(hold_ms - 1);
-    }
-  }
   // After an earlier start, only the controller knows the settings that the options must fit.
   if (previous_state.start_generation == 0) {
     apply_setting_values(apply_setting_values({}, plan.timeouts), options.settings);

@@ -165,8 +165,6 @@ SettingValues select_raisable_timeouts(SettingValues timeouts, const ControllerO
   if (options.metadata_store == "etcd" && timeouts.contains("max_hold_ms")) {
     timeouts = add_election_allowance(timeouts);
   }
-  // An operator's fragment timeout does not keep failure detection from being raised.
-  if (options.settings.contains("fragment_timeout_ms")) timeouts.erase("fragment_timeout_ms");
   const auto is_named = [&](const auto& timeout) {
     return options.settings.contains(timeout.first);
   };

@@ -134,8 +134,6 @@ SettingValues choose_timeouts(const Machine& machine, std::uint32_t cards_per_co
     return {{"suspicion_timeout_ms", std::to_string(kSingleHostSuspicionTimeoutMs)}};
   }
   const std::uint32_t hold_ms = std::max(1000U, 4 * suspicion_ms);
-  const std::uint32_t default_fragment_ms =
-      Settings{}.fragment_timeout / std::chrono::milliseconds(1);
   // A healthy packet waits for the other cards of two cores, and for the network.
   const Duration slow_delay =
       Settings{}.slow_delay * std::max(cards_per_core, 2U) / 2 + 2 * min_round_trip;
@@ -145,16 +143,12 @@ SettingValues choose_timeouts(const Machine& machine, std::uint32_t cards_per_co
           {"max_hold_ms", std::to_string(hold_ms)},
           {"heartbeat_interval_ms", std::to_string(hold_ms / 10)},
           {"heartbeat_timeout_ms",
-           std::to_string(std::max(hold_ms, kCardStartTimeMs * cards_per_core))},
-          // Another fragment may be waiting for a failover at another client.
-          {"fragment_timeout_ms", std::to_string(std::max(default_fragment_ms, 3 * suspicion_ms))}};
+           std::to_string(std::max(hold_ms, kCardStartTimeMs * cards_per_core))}};
 }
 
 SettingValues add_election_allowance(SettingValues timeouts) {
   const Settings settings = apply_setting_values({}, timeouts);
   const auto hold_ms = (settings.max_hold + kElectionAllowance) / std::chrono::milliseconds(1);
-  timeouts["fragment_timeout_ms"] = std::to_string(
-      (settings.fragment_timeout + kElectionAllowance) / std::chrono::milliseconds(1));
   timeouts["max_hold_ms"] = std::to_string(hold_ms);
   return timeouts;
 }

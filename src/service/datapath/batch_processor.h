@@ -56,7 +56,7 @@ class BatchProcessor {
     const std::byte* packet_numbers;
     /// By request, or nullptr.
     const DevicePathId* device_path_ids;
-    /// nullptr without RequestsHeader::kWaitsFlag.
+    /// The two columns of RequestsHeader::kWaitsFlag, or nullptr.
     const std::uint16_t* waits_ms;
     /// `waits_ms` without RequestsHeader::kAttemptAgesFlag.
     const std::uint16_t* attempt_ages_ms;

@@ -24,7 +24,7 @@ void FragmentTable::add_request(const Key& key, const FragmentRequest& request,
   }
   for (const Queue* queue : {&incomplete_, &complete_}) {
     while (queue->fragment_count > kMaxFragmentCount) {
-      evicted_count_ += abandon_datagram(queue->positions.front(),
+      evicted_count_ += abandon_datagram(queue->positions.begin()->second,
                                          make_verdict(Action::kRefused, Reason::kOverload));
     }
   }
@@ -72,11 +72,16 @@ FragmentTable::Position FragmentTable::find_or_add_datagram(const Key& key,
       break;
     }
   }
-  position =
-      datagrams_.emplace_hint(end, key, Datagram{.set = FragmentSet(is_ipv6), .start_time = now});
+  position = datagrams_.emplace_hint(end, key, Datagram{.set = FragmentSet(is_ipv6)});
   position->second.queue_position =
-      incomplete_.positions.insert(incomplete_.positions.end(), position);
+      incomplete_.positions.emplace_hint(incomplete_.positions.end(), now, position);
   return position;
+}
+
+void FragmentTable::requeue_datagram(Datagram& datagram, Queue& queue, TimePoint start_time) {
+  auto node = get_queue(datagram).positions.extract(datagram.queue_position);
+  node.key() = start_time;
+  datagram.queue_position = queue.positions.insert(queue.positions.end(), std::move(node));
 }
 
 void FragmentTable::insert_fragment(const Key& key, Fragment fragment, TimePoint now) {
@@ -90,15 +95,18 @@ void FragmentTable::insert_fragment(const Key& key, Fragment fragment, TimePoint
   datagram.fragments.push_back(fragment);
   datagram.deadline = std::min(datagram.deadline, fragment.deadline);
   ++incomplete_.fragment_count;
+  const TimePoint start_time =
+      fragment.origin.arrival_time - std::chrono::milliseconds(fragment.origin.interface_wait_ms);
+  if (start_time < datagram.queue_position->first) {
+    requeue_datagram(datagram, incomplete_, start_time);
+  }
   if (outcome == kDiscarded) {
     answer_fragments(position, kMalformedVerdict);
   } else if (outcome == kCompleted) {
     incomplete_.fragment_count -= datagram.fragments.size();
     complete_.fragment_count += datagram.fragments.size();
-    complete_.positions.splice(complete_.positions.end(), incomplete_.positions,
-                               datagram.queue_position);
+    requeue_datagram(datagram, complete_, now);
     datagram.is_complete = true;
-    datagram.start_time = now;
     advance_datagram(position, now);
   }
 }
@@ -205,20 +213,16 @@ TimePoint FragmentTable::process_timeouts(TimePoint now) {
   // About 20 us, like a step of background work.
   constexpr int kStepSize = 128;
   TimePoint next_time = TimePoint::max();
-  for (const auto& [queue, timeout] : {std::pair(&incomplete_, settings_.fragment_timeout),
+  for (const auto& [queue, timeout] : {std::pair(&incomplete_, get_orphan_timeout(settings_)),
                                        std::pair(&complete_, settings_.max_hold)}) {
     for (int count = 0; !queue->positions.empty(); ++count) {
-      const auto& [key, datagram] = *queue->positions.front();
-      TimePoint expiry_time = datagram.start_time + timeout;
-      if (now >= expiry_time && listener_.is_awaiting_authority(key.partition)) {
-        // The missing fragment may be among the requests that this card holds.
-        expiry_time = datagram.deadline;
-      }
+      const auto [start_time, position] = *queue->positions.begin();
+      const TimePoint expiry_time = start_time + timeout;
       if (now < expiry_time || count == kStepSize) {
         next_time = std::min(next_time, std::max(expiry_time, now));
         break;
       }
-      orphan_count_ += abandon_datagram(queue->positions.front(), kOrphanFragmentVerdict);
+      orphan_count_ += abandon_datagram(position, kOrphanFragmentVerdict);
     }
   }
   return next_time;

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <list>
 #include <map>
 #include <span>
 #include <tuple>
@@ -44,14 +43,18 @@ class FragmentTable {
     /// called only from add_request(), with that request's `key`.
     virtual void commit_fragment_results(const Key& key, std::span<const Reply> replies,
                                          TimePoint now) = 0;
-    /// Returns true if requests of `partition` wait for a lease or a handoff.
-    virtual bool is_awaiting_authority(PartitionId partition) const = 0;
     /// See Policy::distinguishes_paths().
     virtual bool distinguishes_paths(bool is_ipv6, DevicePathId left, DevicePathId right) const = 0;
 
    protected:
     ~Listener() = default;
   };
+
+  /// A failure can delay a fragment for as long as any packet, so an incomplete datagram waits for
+  /// nearly `max_hold`. The rest lets its verdicts reach the interface cards before their timeouts.
+  static Duration get_orphan_timeout(const Settings& settings) {
+    return settings.max_hold - settings.max_hold / 8;
+  }
 
   /// Both must outlive the object.
   FragmentTable(const Settings& settings, Listener& listener)
@@ -93,26 +96,30 @@ class FragmentTable {
   using Datagrams = std::multimap<Key, Datagram>;
   using Position = Datagrams::iterator;
 
-  /// The datagrams of one state, by `start_time`.
+  /// The datagrams of one state.
   struct Queue {
-    std::list<Position> positions;
+    /// By the start of their timeout. For an incomplete datagram, that is the earliest arrival of
+    /// one of its requests at an interface card, so a move does not restart it.
+    using Positions = std::multimap<TimePoint, Position>;
+
+    Positions positions;
     std::size_t fragment_count = 0;
   };
 
   struct Datagram {
     FragmentSet set;
     std::vector<Fragment> fragments{};
-    /// When it entered its Queue.
-    TimePoint start_time;
     /// The earliest of its fragments. No further one joins it afterwards.
     TimePoint deadline = TimePoint::max();
-    std::list<Position>::iterator queue_position{};
+    Queue::Positions::iterator queue_position{};
     bool is_complete = false;
   };
 
   Queue& get_queue(const Datagram& datagram) {
     return datagram.is_complete ? complete_ : incomplete_;
   }
+  /// Moves `datagram` to `start_time` in `queue`.
+  void requeue_datagram(Datagram& datagram, Queue& queue, TimePoint start_time);
   /// Returns false if no datagram has an earlier request of this fragment.
   bool replace_request(const Key& key, const Fragment& fragment, TimePoint now);
   void insert_fragment(const Key& key, Fragment fragment, TimePoint now);

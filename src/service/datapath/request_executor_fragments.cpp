@@ -67,11 +67,6 @@ void RequestExecutor::commit_fragment_results(const FragmentTable::Key& key,
   }
 }
 
-bool RequestExecutor::is_awaiting_authority(PartitionId partition_id) const {
-  const Partition* partition = store_.find_partition(partition_id);
-  return partition != nullptr && partition->get_hold_state() == HoldState::kAwaitingAuthority;
-}
-
 bool RequestExecutor::distinguishes_paths(bool is_ipv6, DevicePathId left,
                                           DevicePathId right) const {
   const TrackerRules& rules = policy_.get_rules();

@@ -152,13 +152,13 @@ TEST(SizingTest, HeartbeatTimeoutCoversTheStartOfAllCards) {
   EXPECT_EQ(choose_timeouts(make_machine(8), 2, {}).at("heartbeat_timeout_ms"), "1000");
 }
 
-TEST(SizingTest, fragment_timeout_covers_a_failover) {
+TEST(SizingTest, max_hold_lets_fragments_wait_for_a_failover) {
   for (std::uint32_t cards_per_core = 1; cards_per_core < 20; ++cards_per_core) {
     const SettingValues timeouts = choose_timeouts(make_machine(32), cards_per_core, {});
     const Settings settings = apply_setting_values({}, timeouts);
     const Duration failover_time = settings.suspicion_timeout * 5 / 4 + settings.lease_duration;
-    EXPECT_GT(settings.fragment_timeout, failover_time);
-    EXPECT_GT(apply_setting_values({}, add_election_allowance(timeouts)).fragment_timeout,
+    EXPECT_GT(settings.max_hold * 7 / 8, failover_time);
+    EXPECT_GT(apply_setting_values({}, add_election_allowance(timeouts)).max_hold * 7 / 8,
               failover_time + std::chrono::seconds(2));
   }
 }

@@ -155,7 +155,6 @@ class FragmentCluster final : private FragmentTable::Listener {
       send_fragment_reply(key, origin, verdict);
     }
   }
-  bool is_awaiting_authority(PartitionId /*partition*/) const override { return false; }
   bool distinguishes_paths(bool is_ipv6, DevicePathId left, DevicePathId right) const override {
     const TrackerRules rules = connections.get_rules();
     return rules.policy->distinguishes_paths(is_ipv6, rules.get_device_path(left),
