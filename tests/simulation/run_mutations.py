@@ -317,6 +317,10 @@ MUTATIONS = {
         "service/datapath/fragment_table.h", "settings.max_hold / 8", "settings.max_hold / 2"),
     "fragment_timeout_restart": Edit(
         "service/datapath/fragment_table.cpp", "fragment.origin.interface_wait_ms", "0"),
+    "fragment_verdict_reason": Edit(
+        "client/fragment_tracker.cpp", "    datagram.verdict = verdict;",
+        "datagram.verdict = get_action(verdict) == Action::kAccept"
+        " ? make_verdict(Action::kAccept, Reason::kNew) : verdict;"),
     "fragment_withdrawal": Edit(
         "service/datapath/fragment_table.cpp", "withdraw_part(key, request.part_id, now);", ""),
     "domain_placement": Edit(

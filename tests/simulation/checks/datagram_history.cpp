@@ -1,6 +1,7 @@
 #include "simulation/checks/datagram_history.h"
 
 #include <algorithm>
+#include <tuple>
 #include <utility>
 
 #include "simulation/simulation.h"
@@ -95,6 +96,20 @@ std::string format_datagram(const DatagramHistory& datagram) {
                         to_milliseconds(operation.end_time), format_verdict(*operation.verdict));
   }
   return text;
+}
+
+void record_datagram_result(const DatagramHistory& datagram, Operation& operation) {
+  const auto get_priority = [&](const FragmentOperation& fragment) {
+    return std::tuple(datagram.is_expected(*fragment.verdict),
+                      get_action(*fragment.verdict) == Action::kTimeout, fragment.end_time);
+  };
+  const FragmentOperation fragment = std::ranges::max(datagram.operations, {}, get_priority);
+  const auto [is_decided, is_timeout, end_time] = get_priority(fragment);
+  operation.start_time = datagram.get_completion_time();
+  operation.end_time = std::max(end_time, operation.start_time);
+  operation.verdict = is_decided || is_timeout
+                          ? *fragment.verdict
+                          : make_verdict(Action::kRefused, Reason::kUnavailable);
 }
 
 void check_datagram(const DatagramHistory& datagram, const Expectations& expectations,

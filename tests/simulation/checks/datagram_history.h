@@ -7,6 +7,7 @@
 
 #include "base/clock.h"
 #include "flowring/verdict.h"
+#include "simulation/checks/history.h"
 
 namespace flowring::simulation {
 
@@ -25,7 +26,7 @@ struct FragmentOperation {
 struct DatagramHistory {
   /// Of the whole datagram. One that `operations` lacks was lost.
   std::uint32_t fragment_count = 0;
-  /// The verdicts that the reassembled datagram may have.
+  /// The verdicts that the reassembled datagram may have in some state of its connection.
   std::vector<Verdict> expected_verdicts = {};
   std::vector<FragmentOperation> operations = {};
 
@@ -37,6 +38,10 @@ struct DatagramHistory {
 };
 
 std::string format_datagram(const DatagramHistory& datagram);
+
+/// Sets the times and the verdict of `operation`, the reassembled `datagram` in the history of its
+/// flow. A datagram without a decision counts as refused, unless a fragment has timed out.
+void record_datagram_result(const DatagramHistory& datagram, Operation& operation);
 
 /// Requires that all operations have ended. Throws Violation.
 void check_datagram(const DatagramHistory& datagram, const Expectations& expectations,

@@ -16,8 +16,9 @@ FragmentWorkload::FragmentWorkload(Simulation& simulation, std::uint32_t source_
   for (std::uint32_t index = 0; index < source_count; ++index) {
     Flow flow{FlowType::kUdp, random_.draw_boolean(0.4)};
     flow.port = random_.draw_boolean(0.3) ? random_.draw_element(kDeniablePorts) : flow.port;
-    start_datagram(sources_.emplace_back(
-        Source{&simulation.clients.add_flow(flow), index << 16U, random_.draw_boolean(0.6)}));
+    start_datagram(sources_.emplace_back(Source{&simulation.clients.add_flow(flow),
+                                                &simulation.clients.add_flow(flow), index << 16U,
+                                                random_.draw_boolean(0.6)}));
   }
 }
 
@@ -48,14 +49,12 @@ std::vector<FragmentOperation> FragmentWorkload::draw_operations(std::uint32_t f
   return operations;
 }
 
-std::vector<ParsedPacket> FragmentWorkload::draw_fragments(const Source& source, bool is_valid) {
+std::vector<ParsedPacket> FragmentWorkload::draw_fragments(const Source& source, const Flow& flow,
+                                                           bool is_from_server) {
   using enum FragmentChecksum::Type;
-  Flow flow = *source.unopened_flow;
-  flow.index += is_valid ? Clients::kUnrecordedZone : 0;
   const std::uint32_t fragment_count = source.datagram.fragment_count;
   // Random shares of the checksum make a mixture of two datagrams corrupt.
   std::uint32_t sum = source.datagram.is_expected(kDropInvalid) ? 1 : 0;
-  const bool is_from_server = source.has_replies && random_.draw_boolean(0.3);
   std::vector<ParsedPacket> fragments;
   for (std::uint32_t index = 0; index < fragment_count; ++index) {
     const bool is_last = index + 1 == fragment_count;
@@ -91,8 +90,17 @@ void FragmentWorkload::start_datagram(Source& source) {
   }
   source.datagram = {fragment_count, verdicts, draw_operations(fragment_count)};
   source.pending_count = source.datagram.operations.size();
-  const std::vector<ParsedPacket> fragments =
-      draw_fragments(source, !is_corrupt && source.pending_count >= fragment_count);
+  const bool is_valid = !is_corrupt && source.pending_count >= fragment_count;
+  const bool is_from_server = source.has_replies && random_.draw_boolean(0.3);
+  Flow& flow = is_valid ? *source.valid_flow : *source.unopened_flow;
+  if (is_valid) {
+    // Clients marks a pending operation if the request that decides it is sent again.
+    flow.pending_indexes.push_back(static_cast<std::uint32_t>(flow.operations.size()));
+    flow.operations.push_back({{PacketKind::kData, is_from_server},
+                               source.datagram.operations.front().ingress_id,
+                               simulation_.environment.get_time()});
+  }
+  const std::vector<ParsedPacket> fragments = draw_fragments(source, flow, is_from_server);
   const Duration spread = random_.draw_element(std::array<Duration, 3>{100us, 4ms, kMaxSpread});
   for (std::size_t index = 0; index < source.pending_count; ++index) {
     simulation_.environment.schedule_event(
@@ -129,9 +137,10 @@ void FragmentWorkload::finish_datagram(Source& source) {
     // The owner may still hold a request that has timed out.
     source.datagram_id += get_action(*operation.verdict) == Action::kTimeout ? 1 : 0;
   }
-  const bool is_valid =
-      datagram.is_expected(kAcceptNew) && datagram.get_completion_time() != TimePoint::max();
-  if (!is_valid && !is_stopped_) {
+  if (Flow& flow = *source.valid_flow; !flow.pending_indexes.empty()) {
+    record_datagram_result(datagram, flow.operations[flow.pending_indexes.back()]);
+    flow.pending_indexes.pop_back();
+  } else if (!is_stopped_) {
     simulation_.clients.submit_packet(*source.unopened_flow, source.unopened_flow->make_lookup(),
                                       datagram.operations.front().ingress_id);
   }

@@ -20,6 +20,9 @@ class FragmentWorkload {
     /// The tuple of the corrupt and incomplete datagrams. Its history has only lookups, so the
     /// linearizability check finds a record that one of them creates.
     Flow* unopened_flow;
+    /// The tuple of the valid datagrams. Each is one operation of its history, so the same check
+    /// decides which of DatagramHistory::expected_verdicts is right.
+    Flow* valid_flow;
     std::uint32_t datagram_id;
     /// Its valid datagrams travel in both directions, so most belong to a saved connection.
     bool has_replies;
@@ -30,7 +33,8 @@ class FragmentWorkload {
   void start_datagram(Source& source);
   std::vector<FragmentOperation> draw_operations(std::uint32_t fragment_count);
   /// Returns the fragments of `source.datagram` by index.
-  std::vector<ParsedPacket> draw_fragments(const Source& source, bool is_valid);
+  std::vector<ParsedPacket> draw_fragments(const Source& source, const Flow& flow,
+                                           bool is_from_server);
   void submit_fragment(Source& source, std::size_t operation_index, const ParsedPacket& fragment);
   void finish_datagram(Source& source);
 
