@@ -35,6 +35,25 @@ TimePoint find_oldest_arrival_time(PacketSpan packets, bool is_ordered, const Re
   return oldest_time;
 }
 
+/// A batch has the deadline of its oldest packet, and an orphan is old without any failure. Returns
+/// how many of `packets` can share a batch, so that none is much younger than a fragment request.
+[[gnu::noinline]] std::size_t count_batchable_packets(PacketSpan packets, const RequestPool& pool,
+                                                      Duration max_age_difference) {
+  TimePoint oldest_fragment_time = TimePoint::max();
+  TimePoint newest_time = TimePoint::min();
+  for (std::size_t index = 0; index < packets.size(); ++index) {
+    const TimePoint arrival_time = pool.get_arrival_time(packets[index]);
+    newest_time = std::max(newest_time, arrival_time);
+    if (pool.get_request(packets[index]).get_kind() == PacketKind::kFragmentRequest) {
+      oldest_fragment_time = std::min(oldest_fragment_time, arrival_time);
+    }
+    if (oldest_fragment_time < newest_time - max_age_difference) {
+      return index;
+    }
+  }
+  return packets.size();
+}
+
 }  // namespace
 
 std::optional<TimePoint> ServiceLink::find_unanswered_arrival_time(const RequestPool& pool) {
@@ -89,6 +108,13 @@ bool ServiceLink::send_requests(Context& context, TimePoint now) {
   const bool is_delayed = has_wait_of(std::chrono::milliseconds(1));
   const bool has_waits =
       is_delayed && has_wait_of(context.max_hold / RequestsHeader::kShortWaitDivisor);
+  if (has_waits) [[unlikely]] {
+    const std::size_t count = count_batchable_packets(
+        packets, context.pool, context.max_hold / RequestsHeader::kShortWaitDivisor);
+    if (count < packet_count) {
+      return send_batch(context, count, now);
+    }
+  }
   const auto get_attempt_age_ms = [&](PendingPacket packet) {
     return to_saturated_ms(process_time - context.origins.get_first_send_time(packet));
   };

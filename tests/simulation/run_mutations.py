@@ -321,6 +321,8 @@ MUTATIONS = {
         "client/fragment_tracker.cpp", "    datagram.verdict = verdict;",
         "datagram.verdict = get_action(verdict) == Action::kAccept"
         " ? make_verdict(Action::kAccept, Reason::kNew) : verdict;"),
+    "fragment_batch_deadline": Edit(
+        "steering/service_link.cpp", "if (count < packet_count) {", "if (count == 0) {"),
     "fragment_withdrawal": Edit(
         "service/datapath/fragment_table.cpp", "withdraw_part(key, request.part_id, now);", ""),
     "domain_placement": Edit(

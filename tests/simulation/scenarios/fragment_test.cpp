@@ -196,6 +196,28 @@ TEST_F(FragmentScenarioTest, move_does_not_change_when_an_orphan_is_dropped) {
   EXPECT_EQ(verdicts_[1], kDropUnknown);
 }
 
+TEST_F(FragmentScenarioTest, moved_orphan_does_not_shorten_the_deadline_of_a_saved_packet) {
+  const Duration max_hold = cluster_.config.settings.max_hold;
+  open_connection();
+  // A batch has a deadline only on a link that has had a reply.
+  for (int count = 0; count < 30; ++count) {
+    Flow& flow = simulation_.clients.add_flow({});
+    simulation_.clients.submit_packet(flow, flow.make_lookup(), kSecondIngress);
+  }
+  share_last_fragment();
+  environment_.run_for(max_hold * 2 / 3);
+  const auto redirect_cut = cut_data(a_, second_interface_);
+  const auto request_cut = cut_data(second_interface_, b_);
+  commit_step(StepKind::kTransfer, b_);
+  const std::uint32_t operation = submit_packet({}, kSecondIngress);
+  network_.remove_cut(redirect_cut);
+  environment_.run_for(1ms);
+  submit_packet({}, kSecondIngress);
+  environment_.run_for(max_hold / 2);
+  network_.remove_cut(request_cut);
+  EXPECT_EQ(wait_for_verdict(operation), kAcceptEstablished);
+}
+
 TEST_F(FragmentScenarioTest, last_card_reassembles_a_datagram_of_a_saved_connection) {
   save_connection();
   commit_repair(b_, nullptr);
