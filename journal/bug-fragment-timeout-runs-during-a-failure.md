@@ -1,3 +1,5 @@
+Superseded by [one timeout for fragments](one-timeout-for-fragments.md), which fixes the open cases and the checker.
+
 # Bug: the fragment timeout runs during a failure
 
 Five random seeds at 1c1bd114 failed with "fragments got a needless drop, refusal or timeout". Each has a single failure, and a `fragment_timeout` of

@@ -1,3 +1,5 @@
+Superseded by [one timeout for fragments](one-timeout-for-fragments.md): `fragment_timeout_ms` is obsolete.
+
 # A named `max_hold_ms` shortened the fragment timeout
 
 **Found by.** An independent test of the bridge's fixes.

@@ -9,7 +9,7 @@ Twenty failed. Each seed replays only on that commit's code, because most change
 | `--embedded` 112001471 | **Wrong verdict.** A re-sent TCP data segment gets `drop unknown`, **under a single fault** |
 | `--embedded` 112009905 | **Wrong verdict.** A re-sent TCP data segment gets `drop invalid` |
 | 111016763 | A TCP data segment that its client re-sent times out needlessly |
-| 111004977, 111005119, 111010339, 111011330, 111017192, 111017352, 111018937, 111026912; `--embedded` 112002325, 112004042, 112005507, 112006883, 112008831, 112012143, 112015110; `--domains` 113000947 | A datagram's fragments get a needless drop, refusal or timeout. This is probably [the known case](bug-fragment-timeout-runs-during-a-failure.md), which was not confirmed |
+| 111004977, 111005119, 111010339, 111011330, 111017192, 111017352, 111018937, 111026912; `--embedded` 112002325, 112004042, 112005507, 112006883, 112008831, 112012143, 112015110; `--domains` 113000947 | A datagram's fragments get a needless drop, refusal or timeout. All are the known case, which is [fixed](one-timeout-for-fragments.md) |
 
 All three wrong verdicts involve re-sent packets. Whether the product or the checker is wrong is not known, so they count as the product's.
 
