@@ -21,9 +21,11 @@ The new wait is never shorter than a value that `up` chose.
 | Count from the arrival at the owner | The wait restarts in each move, so most moved orphans end in `timeout`, and a rebalance reports failed packets. It is the mutation `fragment_timeout_restart` |
 | Count from the request's submission, which the owner already estimates | Not built. That age is an upper bound, which [once made 3 ms into 291 ms](fragment-reassembly.md#wrong-guesses), so a live datagram could be dropped |
 | Send that wait in the column of extensions | Not built: the field is stale in a batch without the column, and clearing it is work for every request |
-| **Count from the arrival at the interface card** | Chosen. That card measures it on its own clock. Only batches that already report waits carry it, in 2 bytes a request |
+| **Count from the arrival at the interface card** | Chosen. That card measures it on its own clock. Only a delayed batch with a fragment request carries it, in 2 bytes a request |
 
-## A wrong guess
+## Wrong guesses
+
+*Two more bytes in every delayed batch cost nothing.* On a congested link every batch is delayed, and `flood_on_closed_records_fails_no_write_of_a_saved_connection` failed one saved packet.
 
 *An orphan's age concerns only the orphan.* A batch has the deadline of its oldest packet. In seed 122002947 `--embedded`, a failover sent orphans of 273 ms again, in one batch with
 a saved connection's packet. A cut held the batch for 69 ms more, so it was late, the next batch overtook it, and that packet was refused. Before, this took a cut of half of `max_hold_ms`.
@@ -41,7 +43,7 @@ The machine was shared. The waits are for the default `max_hold_ms`, and grow wi
 | Instructions of `service_card_benchmark --no-arena --connections 20000 --packet-rate 1000000 --duration 1 --partitions 256`, one run under callgrind | 1,307 M | 1,308 M |
 
 Memory is bounded by counts, which are unchanged. The oldest datagram is evicted first, so a flood leaves a live one as much time as before.
-The bridge does not order incomplete datagrams, so no frame waits behind an orphan. The steady path has no new work: the new code is behind the existing tests for a delayed batch.
+The bridge does not order incomplete datagrams, so no frame waits behind an orphan. The steady path has no new work for a packet: the new code runs only for a delayed batch.
 
 ## The checker
 

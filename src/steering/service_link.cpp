@@ -108,7 +108,11 @@ bool ServiceLink::send_requests(Context& context, TimePoint now) {
   const bool is_delayed = has_wait_of(std::chrono::milliseconds(1));
   const bool has_waits =
       is_delayed && has_wait_of(context.max_hold / RequestsHeader::kShortWaitDivisor);
-  if (has_waits) [[unlikely]] {
+  const bool has_interface_waits =
+      has_waits && std::ranges::any_of(packets, [&](PendingPacket packet) {
+        return context.pool.get_request(packet).get_kind() == PacketKind::kFragmentRequest;
+      });
+  if (has_interface_waits) [[unlikely]] {
     const std::size_t count = count_batchable_packets(
         packets, context.pool, context.max_hold / RequestsHeader::kShortWaitDivisor);
     if (count < packet_count) {
@@ -134,6 +138,7 @@ bool ServiceLink::send_requests(Context& context, TimePoint now) {
       .header = {.type = MessageType::kRequests,
                  .flags = static_cast<std::uint8_t>(
                      context.request_flags | (has_waits ? RequestsHeader::kWaitsFlag : 0) |
+                     (has_interface_waits ? RequestsHeader::kInterfaceWaitsFlag : 0) |
                      (has_attempt_ages ? RequestsHeader::kAttemptAgesFlag : 0) |
                      (has_extensions ? RequestsHeader::kExtensionsFlag : 0) |
                      (context.pool.get_refusals().has_refusal_within(context.max_hold, now)
@@ -150,8 +155,8 @@ bool ServiceLink::send_requests(Context& context, TimePoint now) {
   const bool has_device_paths = (context.request_flags & RequestsHeader::kDevicePathsFlag) != 0;
   const std::size_t added_size =
       sizeof(std::uint64_t) + (has_device_paths ? sizeof(DevicePathId) : 0) +
-      (has_waits ? 2 * sizeof(std::uint16_t) : 0) + (has_attempt_ages ? sizeof(std::uint16_t) : 0) +
-      (has_extensions ? sizeof(std::uint32_t) : 0);
+      (has_waits ? (has_interface_waits ? 2 : 1) * sizeof(std::uint16_t) : 0) +
+      (has_attempt_ages ? sizeof(std::uint16_t) : 0) + (has_extensions ? sizeof(std::uint32_t) : 0);
   if (end - message.data() + packet_count * added_size > message.size()) [[unlikely]] {
     return send_batch(context, packet_count / 2, now);
   }
@@ -171,6 +176,8 @@ bool ServiceLink::send_requests(Context& context, TimePoint now) {
   }
   if (has_waits) [[unlikely]] {
     write_column(get_wait_ms);
+  }
+  if (has_interface_waits) [[unlikely]] {
     write_column([&](PendingPacket packet) {
       return to_saturated_ms(now - context.pool.get_arrival_time(packet));
     });

@@ -32,10 +32,13 @@ struct RequestsHeader {
   /// are 0.
   static constexpr std::uint8_t kDevicePathsFlag = 2;
   /// A bit of `header.flags`: a std::uint16_t for each request comes next, the milliseconds from
-  /// its submission in a client until the batch was sent. Another for each follows, from its
-  /// arrival at the interface card. Otherwise all are below `max_hold` over kShortWaitDivisor.
+  /// its submission in a client until the batch was sent. Otherwise all are below `max_hold` over
+  /// kShortWaitDivisor.
   static constexpr std::uint8_t kWaitsFlag = 4;
   static constexpr int kShortWaitDivisor = 32;
+  /// A bit of `header.flags`, for kWaitsFlag and a fragment request: another std::uint16_t for each
+  /// request follows the waits, the milliseconds since its arrival at the interface card.
+  static constexpr std::uint8_t kInterfaceWaitsFlag = 128;
   /// A bit of `header.flags`: another std::uint16_t for each request comes next, the milliseconds
   /// from its packet's first attempt at the earliest. Otherwise they equal the waits.
   static constexpr std::uint8_t kAttemptAgesFlag = 8;

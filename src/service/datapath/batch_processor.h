@@ -56,7 +56,7 @@ class BatchProcessor {
     const std::byte* packet_numbers;
     /// By request, or nullptr.
     const DevicePathId* device_path_ids;
-    /// The two columns of RequestsHeader::kWaitsFlag, or nullptr.
+    /// nullptr without RequestsHeader::kWaitsFlag. The column of kInterfaceWaitsFlag follows it.
     const std::uint16_t* waits_ms;
     /// `waits_ms` without RequestsHeader::kAttemptAgesFlag.
     const std::uint16_t* attempt_ages_ms;

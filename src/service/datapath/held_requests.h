@@ -24,7 +24,7 @@ struct RequestOrigin {
   std::uint32_t submission_ms = 0;
   /// Of a re-sent packet: to_tick_ms() of its first attempt, at the earliest.
   std::uint32_t first_send_ms = 0;
-  /// How long its interface card had it before `arrival_time`, at least.
+  /// Of a fragment request: how long its interface card had it before `arrival_time`, at least.
   std::uint16_t interface_wait_ms = 0;
   /// See PacketNumbers.
   std::uint64_t packet_number = 0;
