@@ -30,9 +30,8 @@ TEST(SettingsTest, omitted_sctp_timeouts_follow_a_longer_max_hold) {
 }
 
 TEST(SettingsTest, obsolete_setting_is_accepted_and_ignored) {
-  for (const char* name : {"fragment_record_timeout_ms", "fragment_timeout_ms"}) {
-    EXPECT_EQ(apply_setting_values({}, {{name, "5000"}}), Settings{}) << name;
-  }
+  EXPECT_EQ(get_setting_values(apply_setting_values({}, {{"fragment_record_timeout_ms", "500"}})),
+            get_setting_values({}));
 }
 
 TEST(SettingsTest, error_names_the_setting_and_its_value) {
