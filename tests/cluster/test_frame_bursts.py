@@ -77,7 +77,7 @@ def decide_frames(library, client, frames, max_burst_size):
 
 @pytest.mark.parametrize("open_function", ["flowring_open_client", "flowring_open_embedded_client"])
 def test_bursts_get_the_verdicts_of_single_frames(cluster, open_function):
-    cluster.run("settings", "set", "fragment_timeout_ms=1000", "max_hold_ms=30000",
+    cluster.run("settings", "set", "max_hold_ms=4000",
                 *(f"{name}_timeout_ms=600000" for name in (
                     "tcp_half_open", "tcp_half_closed", "tcp_closed",
                     "udp_unreplied", "udp_replied", "icmp", "other", "dns")))
