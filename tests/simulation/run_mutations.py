@@ -319,7 +319,7 @@ MUTATIONS = {
         "service/datapath/fragment_table.cpp", "fragment.origin.interface_wait_ms", "0"),
     "fragment_verdict_reason": Edit(
         "client/fragment_tracker.cpp", "    datagram.verdict = verdict;",
-        "datagram.verdict = get_action(verdict) == Action::kAccept"
+        "datagram.verdict = verdict = get_action(verdict) == Action::kAccept"
         " ? make_verdict(Action::kAccept, Reason::kNew) : verdict;"),
     "fragment_batch_deadline": Edit(
         "steering/service_link.cpp", "if (count < packet_count) {", "if (count == 0) {"),
