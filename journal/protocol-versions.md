@@ -54,6 +54,12 @@ sample encodings. The files can be regenerated only until the project's version 
 So `flowring_next` recompiles five sources, with hooks at three function boundaries, and links the same libraries. It reverses the 64-bit words of requests and of the replication stream,
 whatever their layout. Its new setting is a second name for an existing field, because a new field in `Settings` would recompile most of the product. The old release rejects that name all the same.
 
+**What the tests caught when broken on purpose.** Two swapped fields failed the layout test. Admitting a joiner against the state's version, and not the
+entry's, failed `old_card_either_prevents_the_finalization_or_is_refused`. Writing the new setting to the log early failed the upgrade test, but only at the rollback: the old
+cards that could not read the entry were failed over, and no packet noticed. So the test now also reads their rejection counters.
+
+**From 0.3.0.** CI has no executable of 0.3.0, so the stop-and-load test starts from the directory, policy and listing that it wrote. With the real executable, both that test and a download through a bridge passed under device rules.
+
 ## Cost
 
 None per packet, and none per message: no branch exists until a second version does. An interface card looks at each session once per heartbeat.

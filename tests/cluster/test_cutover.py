@@ -9,8 +9,11 @@ import pytest
 from bridge_support import create_bridge_topology, start_bridge, stop_bridge  # noqa: F401
 from cluster import EXECUTABLE, wait_until
 from driver.bridge_topology import SERVER_ADDRESSES, run_kernel_bridge
+from test_devices import ESTABLISHED_RULE, load_rules
 
 TRANSFER_COMMAND = (sys.executable, Path(__file__).with_name("tcp_transfer.py"))
+DEVICE_OPTIONS = ("--iifname=inside", "--iifgroup=1", "--oifname=outside", "--oifgroup=2",
+                  "--input-sources=100.64.0.0/10,2001:db8:1000::/36")
 
 
 @pytest.fixture
@@ -60,10 +63,11 @@ def start_bridge_without_records(cluster):
     assert cluster.run("conntrack", "-L", "-p", "tcp").stdout == ""
 
 
-def load_listing(cluster, listing):
+def load_listing(cluster, listing, *options):
     path = cluster.directory / "listing"
     path.write_text(listing)
-    assert "2 flow entries have been created" in cluster.run("conntrack", "-R", path).stderr
+    result = cluster.run("conntrack", "-R", path, *options)
+    assert "2 flow entries have been created" in result.stderr
 
 
 @pytest.mark.parametrize("listing_options", [(), ("-o", "save")])
@@ -92,6 +96,7 @@ def test_upload_is_picked_up_and_outlasts_the_pickup(topology, cluster):
 def test_download_survives_an_upgrade(topology, cluster, request):
     cluster.executable = request.config.getoption("--old-executable") or EXECUTABLE
     cluster.run("up", "--service-cards=3", "--interface-cards=2", "--capacity=1M")
+    load_rules(cluster, ESTABLISHED_RULE, 'iifname "inside" oifgroup 2 accept')
     old_bridge = start_bridge(cluster)
     receivers = start_transfers(topology)
     stop_bridge(old_bridge)
@@ -101,5 +106,5 @@ def test_download_survives_an_upgrade(topology, cluster, request):
     cluster.executable = EXECUTABLE
     cluster.run_up()
     start_bridge_without_records(cluster)
-    load_listing(cluster, listing)
+    load_listing(cluster, listing, *DEVICE_OPTIONS)
     check_transfers(receivers)

@@ -14,7 +14,9 @@ import pytest
 from bridge_support import start_bridge, stop_bridge
 from cluster import EXECUTABLE, finish_traffic, wait_until
 from driver.bridge_topology import create_topology
+from library_client import LibraryClient
 from test_cutover import check_transfers, start_transfers
+from test_embedded import LIBRARY_PATH
 from unit_hosts import UnitDeployment
 
 NEXT_EXECUTABLE = EXECUTABLE.with_name("flowring_next")
@@ -76,6 +78,13 @@ def crash_service_card(host):
                             if card["host"] == host.name))
 
 
+def check_all_input_was_readable(host):
+    """A failover would hide a member that cannot read the log."""
+    for member in host.get_members():
+        for name in ("rejected_log_message_count", "malformed_data_messages"):
+            assert member["counters"].get(name, 0) == 0, member
+
+
 def get_max_versions(host):
     versions = {}
     for member in host.run_json("upgrade", "status")["members"]:
@@ -133,6 +142,7 @@ def test_hosts_and_bridges_are_upgraded_under_traffic(bridged_hosts, executables
     while (leader := first_host.get_leader())["host"] == "host3":
         crash_member(first_host, leader)
     first_host.run("settings", "set", "unconfirmed_quota_percent=40")
+    check_all_input_was_readable(first_host)
     assert third_host.run_json("settings", "show") == old_settings | {
         "unconfirmed_quota_percent": 40}
     if new_executable == NEXT_EXECUTABLE:
@@ -160,6 +170,7 @@ def test_hosts_and_bridges_are_upgraded_under_traffic(bridged_hosts, executables
         assert all(text in host.read_logs() for host in hosts for text in NEXT_FORMAT_MESSAGES)
     if has_new_version:
         check_old_release_is_refused(second_host, old_executable, new_version)
+    check_all_input_was_readable(first_host)
     stop_generators(new_generators)
     for item in bridged_hosts:
         item.stop_bridge()
@@ -192,3 +203,26 @@ def test_stopped_cluster_can_go_back_until_it_is_finalized(cluster):
     assert f"has protocol version {old_version + 1}" in cluster.run_failing("up", "--capacity=1M")
     assert start_release(NEXT_EXECUTABLE) == old_version + 1
     finish_traffic(cluster.start_traffic(0.5))
+
+
+def test_client_that_missed_the_finalization_says_why_it_is_refused(cluster, capfd):
+    with contextlib.closing(LibraryClient(LIBRARY_PATH, cluster.directory)) as client:
+        cluster.run("down")  # The client does not poll, so it gets no new session.
+        cluster.executable = NEXT_EXECUTABLE
+        cluster.run_up()
+        version = cluster.run_json("upgrade", "finalize")["protocol_version"]
+
+        def has_warned():
+            client.poll_results(10_000_000)
+            return f"warning: the cluster has protocol version {version}" in capfd.readouterr().err
+
+        wait_until(has_warned)
+
+
+def test_old_host_cannot_join_a_new_cluster(create_cluster):
+    new_host, old_host = create_cluster(), create_cluster()
+    new_host.executable = NEXT_EXECUTABLE
+    new_host.run_up("--host=host1", "--address=127.0.0.1")
+    assert "install the cluster's release" in old_host.run_failing(
+        *new_host.get_join_arguments(), "--host=host2", "--address=127.0.0.2", "--service-cards=1")
+    assert {member["host"] for member in new_host.get_members()} == {"host1"}
