@@ -15,22 +15,22 @@ std::uint32_t compute_slot_count(std::uint32_t entry_count, double load_factor) 
 
 RecordTable::RecordTable(RecordTable&& other) noexcept
     : view_(std::exchange(other.view_, {})),
-      slot_count_(std::exchange(other.slot_count_, 0)),
-      entry_count_(std::exchange(other.entry_count_, 0)),
+      own_load_(std::exchange(other.load_, {})),
+      load_(own_load_),
       attributes_(std::exchange(other.attributes_, nullptr)),
       context_(other.context_),
-      min_growth_count_(std::exchange(other.min_growth_count_, 0)),
+      slot_count_(std::exchange(other.slot_count_, 0)),
       is_ipv6_(other.is_ipv6_),
       partition_(other.partition_) {}
 
 RecordTable::~RecordTable() {
-  add_entry_count(-std::int64_t{entry_count_});
+  add_entry_count(-std::int64_t{load_.entry_count});
   free_slots();
 }
 
 Slot& RecordTable::make_room(Slot& empty_slot, const FlowId& id) {
   Slot* slot = &empty_slot;
-  if (exceeds_max_load(entry_count_ + 1)) [[unlikely]] {
+  if (exceeds_max_load(load_.entry_count + 1)) [[unlikely]] {
     grow_table();
     slot = &view_.find_slot(id);
   }
@@ -85,8 +85,8 @@ void RecordTable::clear_marks() {
 }
 
 void RecordTable::reserve_entries(std::uint32_t added_count) {
-  if (exceeds_max_load(entry_count_ + added_count)) {
-    resize_for_entries(entry_count_ + added_count, context_->get_copy_load_factor());
+  if (exceeds_max_load(load_.entry_count + added_count)) {
+    resize_for_entries(load_.entry_count + added_count, context_->get_copy_load_factor());
   }
 }
 
@@ -95,10 +95,10 @@ void RecordTable::shrink_if_sparse() {
   if (context_->get_planned_slot_count(is_ipv6_) != 0) {
     return;
   }
-  if (entry_count_ == 0) {
+  if (load_.entry_count == 0) {
     free_slots();
-  } else if (entry_count_ < view_.get_home_slot_count() / kMaxSlotsPerEntry) {
-    resize_for_entries(entry_count_, context_->choose_growth_load_factor());
+  } else if (load_.entry_count < view_.get_home_slot_count() / kMaxSlotsPerEntry) {
+    resize_for_entries(load_.entry_count, context_->choose_growth_load_factor());
   }
 }
 
@@ -107,7 +107,7 @@ bool RecordTable::resize_to_plan() {
   constexpr double kMaxFraction =
       1.02 * TableContext::kFinalLoadFactor / TableContext::kMaxLoadFactor;
   const bool has_room =
-      entry_count_ + 1 < kMaxFraction * planned_count * context_->get_max_load_factor();
+      load_.entry_count + 1 < kMaxFraction * planned_count * context_->get_max_load_factor();
   if (has_room) {
     resize_table(planned_count);
   }
@@ -115,8 +115,8 @@ bool RecordTable::resize_to_plan() {
 }
 
 bool RecordTable::shrink_table(std::uint32_t min_slot_count) {
-  const std::uint32_t slot_count =
-      std::max(min_slot_count, compute_slot_count(entry_count_, context_->get_copy_load_factor()));
+  const std::uint32_t slot_count = std::max(
+      min_slot_count, compute_slot_count(load_.entry_count, context_->get_copy_load_factor()));
   const bool is_oversized = TableContext::is_oversized(view_, slot_count);
   if (is_oversized) {
     resize_table(slot_count);
@@ -136,11 +136,12 @@ void RecordTable::grow_table() {
   const bool prefers_small_step =
       context_->get_resident_headroom() < kMinHeadroomForResizing &&
       view_.get_home_slot_count() < context_->get_planned_slot_count(is_ipv6_) / 5;
-  if (entry_count_ >= mean_count / 8 && entry_count_ < mean_count / 2 && !prefers_small_step) {
+  if (load_.entry_count >= mean_count / 8 && load_.entry_count < mean_count / 2 &&
+      !prefers_small_step) {
     resize_for_entries(static_cast<std::uint32_t>(mean_count) + 1,
                        context_->get_copy_load_factor());
-  } else if (entry_count_ < mean_count / 2 || prefers_small_step || !resize_to_plan()) {
-    resize_for_entries(std::max(entry_count_ + 1, static_cast<std::uint32_t>(mean_count / 32)),
+  } else if (load_.entry_count < mean_count / 2 || prefers_small_step || !resize_to_plan()) {
+    resize_for_entries(std::max(load_.entry_count + 1, static_cast<std::uint32_t>(mean_count / 32)),
                        context_->choose_growth_load_factor());
   }
 }
@@ -161,7 +162,7 @@ void RecordTable::resize_table(std::uint32_t home_slot_count, std::uint32_t min_
     if (target.copy_entries(*this)) {
       std::swap(view_, target.view_);
       std::swap(slot_count_, target.slot_count_);
-      std::swap(min_growth_count_, target.min_growth_count_);
+      std::swap(load_.min_growth_count, target.load_.min_growth_count);
       std::swap(attributes_, target.attributes_);
       return;
     }
@@ -229,7 +230,7 @@ void RecordTable::allocate_slots(std::uint32_t home_slot_count, std::uint32_t ov
   const std::size_t slots_size = slot_count * sizeof(Slot);
   view_.slots = static_cast<Slot*>(std::memset(bytes + size - slots_size, 0, slots_size));
   slot_count_ = slot_count;
-  min_growth_count_ =
+  load_.min_growth_count =
       std::uint64_t{view_.get_home_slot_count()} * TableContext::kMinGrowthLoadPercent / 100;
   context_->add_counts(is_ipv6_, 0, slot_count_);
 }
@@ -241,19 +242,21 @@ void RecordTable::free_slots() {
     context_->get_memory().deallocate(block.data(), block.size(), kCacheLineSize);
     context_->add_counts(is_ipv6_, 0, -std::int64_t{std::exchange(slot_count_, 0)});
     view_ = {};
-    min_growth_count_ = 0;
+    load_.min_growth_count = 0;
   }
 }
 
 void RecordTable::allocate_attributes() {
   attributes_ =
       static_cast<std::uint8_t*>(std::memset(allocate_block(slot_count_), 0, slot_count_));
+  context_->add_attribute_array_count(1);
 }
 
 void RecordTable::free_attributes() {
   if (attributes_ != nullptr) {
     context_->get_memory().deallocate(std::exchange(attributes_, nullptr), slot_count_,
                                       kCacheLineSize);
+    context_->add_attribute_array_count(-1);
   }
 }
 

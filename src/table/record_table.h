@@ -10,6 +10,33 @@
 
 namespace flowring {
 
+/// What an insertion reads and changes of its RecordTable, apart from the TableView.
+struct TableLoad {
+  /// Returns true if RecordTable::make_room() would return `empty_slot`, but not whenever it would.
+  bool has_room(const TableView& view, const Slot& empty_slot) const {
+    return entry_count < min_growth_count && &empty_slot < view.slots + view.get_home_slot_count();
+  }
+
+  /// Inserts `id` into `slot`, which has room. The caller must then give the slot a value. All
+  /// arguments are those of one table.
+  void insert_key(TableContext& context, const TableView& view, bool is_ipv6, Slot& slot,
+                  const FlowId& id, const KeyRemainder* remainder) {
+    ++entry_count;
+    context.add_counts(is_ipv6, 1, 0);
+    if (is_ipv6) {
+      // A copy of the whole struct would stall on the stores of get_remainder().
+      KeyRemainder& stored = *view.get_remainder(slot);
+      stored.high_address_prefix = remainder->high_address_prefix;
+      stored.low_address = remainder->low_address;
+    }
+    slot.id = id;
+  }
+
+  std::uint32_t entry_count = 0;
+  /// The entries at TableContext::kMinGrowthLoadPercent.
+  std::uint32_t min_growth_count = 0;
+};
+
 /// The entries of one address family in one copy of a partition: linear probing over slots
 /// of an id and a value, so most lookups read one cache line and nearly all stay within one page.
 /// Probes do not wrap; they run on into overflow slots, the last of which is always empty.
@@ -20,16 +47,22 @@ namespace flowring {
 /// Not thread-safe. Every mutation invalidates references to slots.
 class RecordTable {
  public:
-  /// Allocates nothing. `context` must outlive the table.
-  RecordTable(TableContext& context, bool is_ipv6, PartitionId partition = 0)
-      : context_(&context), is_ipv6_(is_ipv6), partition_(static_cast<std::uint16_t>(partition)) {}
+  /// Allocates nothing. `context` must outlive the table. So must `load`, if it is not nullptr: the
+  /// table then keeps its TableLoad there, where the caller can reach it without the table.
+  RecordTable(TableContext& context, bool is_ipv6, PartitionId partition = 0,
+              TableLoad* load = nullptr)
+      : load_(load != nullptr ? *load : own_load_),
+        context_(&context),
+        is_ipv6_(is_ipv6),
+        partition_(static_cast<std::uint16_t>(partition)) {}
+  /// The new table contains its TableLoad.
   RecordTable(RecordTable&& other) noexcept;
   RecordTable& operator=(RecordTable&&) = delete;
   ~RecordTable();
 
   bool is_ipv6() const { return is_ipv6_; }
   const TableView& get_view() const { return view_; }
-  std::uint32_t get_entry_count() const { return entry_count_; }
+  std::uint32_t get_entry_count() const { return load_.entry_count; }
   /// Includes the empty slots.
   std::span<Slot> get_slots() const { return {view_.slots, slot_count_}; }
 
@@ -37,31 +70,14 @@ class RecordTable {
   /// reads `*remainder`.
   Slot& insert_entry(Slot& empty_slot, const FlowId& id, const KeyRemainder* remainder,
                      const RecordValue& value) {
-    Slot& slot = has_room(empty_slot) ? empty_slot : make_room(empty_slot, id);
-    insert_key(slot, id, is_ipv6_, remainder);
+    Slot& slot = load_.has_room(view_, empty_slot) ? empty_slot : make_room(empty_slot, id);
+    load_.insert_key(*context_, view_, is_ipv6_, slot, id, remainder);
     slot.value = value;
     return slot;
   }
 
-  // The steps of insert_entry().
-  /// Returns true if make_room() would return `empty_slot`, but not whenever it would.
-  bool has_room(const Slot& empty_slot) const {
-    return entry_count_ < min_growth_count_ && &empty_slot + 1 != view_.slots + slot_count_;
-  }
   /// Grows the table if one more entry requires that. Returns the empty slot for `id`.
   Slot& make_room(Slot& empty_slot, const FlowId& id);
-  /// The caller must then give `slot` a value. `is_ipv6` is that of the table.
-  void insert_key(Slot& slot, const FlowId& id, bool is_ipv6, const KeyRemainder* remainder) {
-    ++entry_count_;
-    context_->add_counts(is_ipv6, 1, 0);
-    if (is_ipv6) {
-      // A copy of the whole struct would stall on the stores of get_remainder().
-      KeyRemainder& stored = *view_.get_remainder(slot);
-      stored.high_address_prefix = remainder->high_address_prefix;
-      stored.low_address = remainder->low_address;
-    }
-    slot.id = id;
-  }
 
   /// Erases `slot`, and may move a later entry into it.
   void erase_entry(Slot& slot);
@@ -201,7 +217,7 @@ class RecordTable {
   void allocate_attributes();
   void free_attributes();
   void add_entry_count(std::int64_t count) {
-    entry_count_ += count;
+    load_.entry_count += count;
     context_->add_counts(is_ipv6_, count, 0);
   }
   bool exceeds_max_load(std::uint32_t entry_count) const;
@@ -216,13 +232,12 @@ class RecordTable {
   void free_slots();
 
   TableView view_;
-  std::uint32_t slot_count_ = 0;
-  std::uint32_t entry_count_ = 0;
+  TableLoad own_load_;
+  TableLoad& load_;
   /// For each slot, its DevicePathId and kMarkBit.
   std::uint8_t* attributes_ = nullptr;
   TableContext* context_;
-  /// The entries at TableContext::kMinGrowthLoadPercent.
-  std::uint32_t min_growth_count_ = 0;
+  std::uint32_t slot_count_ = 0;
   bool is_ipv6_;
   std::uint16_t partition_;
 };

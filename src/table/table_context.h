@@ -73,6 +73,9 @@ class TableContext {
     family.entry_count += entry_count;
     family.slot_count += slot_count;
   }
+  void add_attribute_array_count(int count) { attribute_array_count_ += count; }
+  /// Returns false if no entry of any table has a device path or a mark.
+  bool has_attributes() const { return attribute_array_count_ != 0; }
   const FlowHasher& get_hasher() const { return hasher_; }
   std::pmr::memory_resource& get_memory() const {
     return arena_ != nullptr ? *arena_ : *std::pmr::new_delete_resource();
@@ -117,6 +120,7 @@ class TableContext {
 
   /// IPv4, then IPv6.
   std::array<Family, 2> families_;
+  int attribute_array_count_ = 0;
   std::uint64_t entry_limit_;
   double occupancy_per_entry_;
   Arena* arena_;

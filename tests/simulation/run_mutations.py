@@ -60,9 +60,10 @@ MUTATIONS = {
         "service/datapath/request_executor.cpp", "!has_entry && request.is_resent()", "false"),
     "merge_gap": Edit(
         "service/replication/stream_receiver.cpp",
-        "partition.get_results().add_gap(0, now_ms);", "(void)now_ms;"),
+        "partition.get_result_gaps().add_gap(0, now_ms);", "(void)now_ms;"),
     "unfinished_backfill_results": Edit(
-        "service/replication/stream_receiver.cpp", "chain.has_copied_results = true;", ""),
+        "service/replication/stream_receiver.cpp",
+        "partition.get_result_gaps().has_copied_results = true;", ""),
     "previous_record": Edit(
         "conntrack/resent_packet.h", "if (!verdict && !attempts.later_writes.empty())",
         "if (false)"),
@@ -104,9 +105,9 @@ MUTATIONS = {
     "batch_in_one_message": Edit(
         "interface/client_sessions.cpp", "while (count < groups.size() &&", "while (false &&"),
     "write_term_check": Edit(
-        "service/replication/stream_receiver.cpp", "item.term == partition.get_term()", "true"),
+        "service/replication/stream_receiver.cpp", "item.term == partition.term", "true"),
     "request_term_check": Edit(
-        "service/partition/partition.h", "ring_version >= term_", "ring_version > 0"),
+        "service/partition/partition.h", "ring_version >= header_.term", "ring_version > 0"),
     "previous_term_write": Edit(
         "service/replication/stream_receiver.cpp",
         "item.term == assignment.previous_term", "false"),
@@ -150,8 +151,8 @@ MUTATIONS = {
         "service/partition/partition.h", "promoted_at_ = now;", "(void)now;"),
     "expiry_before_exact_age": Edit(
         "service/replication/replicator.h",
-        "slot.value.has_exact_age() && is_acknowledged(partition, slot);",
-        "slot.value.is_live() || is_acknowledged(partition, slot);"),
+        "slot.value.has_exact_age() && is_acknowledged(partition.get_header(), slot);",
+        "slot.value.is_live() || is_acknowledged(partition.get_header(), slot);"),
     "packet_expiry_before_exact_age": Edit(
         "service/datapath/request_executor.cpp", "decision.has_expired &&", "false &&"),
     "unacknowledged_ages": Edit(
@@ -224,7 +225,7 @@ MUTATIONS = {
     "idle_acknowledgement_write": Edit(
         "service/maintenance/expiry_sweeper.cpp", "idle_ms >= kAckReplicationAgeMs", "false"),
     "own_write_number": Edit(
-        "service/replication/replicator.h", "size()] = partition.get_last_write_number();",
+        "service/replication/replicator.h", "size()] = header.last_write_number;",
         "size()] = 0;"),
     "replica_timer_restart": Edit(
         "service/replication/lease_fences.cpp", "partition->get_role() == PartitionRole::kOwner",
@@ -286,7 +287,7 @@ MUTATIONS = {
         "(!is_read && (slot.is_empty() || decision.change == RecordChange::kDelete))"),
     "last_card_unsaved_read": Edit(
         "service/datapath/request_executor_last_card.cpp",
-        "!replicator_.has_saved_state(*staged.partition, slot)", "false"),
+        "!replicator_.has_saved_state(*staged.header, slot)", "false"),
     "saved_state_of_a_refresh": Edit(
         "service/replication/replicator.h", "keeps_state && has_saved_state(",
         "false && keeps_state && has_saved_state("),

@@ -51,7 +51,7 @@ std::optional<SampledRecord> RandomSourceReader::operator()() {
     ++slot_count;
     const auto& [ipv4, ipv6] = partition->get_copy().tables;
     const std::size_t ipv4_slot_count = ipv4.get_slots().size();
-    if (partition->get_copy().counts.live_count != 0) {
+    if (partition->get_record_counts().live_count != 0) {
       const std::size_t index = random_() % (ipv4_slot_count + ipv6.get_slots().size());
       record = index < ipv4_slot_count ? read_record(ipv4, index)
                                        : read_record(ipv6, index - ipv4_slot_count);

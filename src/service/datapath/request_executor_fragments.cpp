@@ -34,11 +34,12 @@ namespace flowring {
 void RequestExecutor::write_fragment_tombstone(Partition& partition, const FlowId& id,
                                                const WriteResult* result, TimePoint now) {
   if (!partition.get_remote_copies().empty()) {
-    replicator_.write_entry(partition, false, store_.find_slot(id, false), id, nullptr,
+    replicator_.write_entry(partition.get_header(), false, store_.find_slot(id, false), id, nullptr,
                             PartitionStore::make_tombstone(), 0, now, result, false);
   } else if (result != nullptr) {
-    store_.get_result_log().add_result(
-        partition.get_results(), {get_flow_tag(id), to_tick_ms(now), *result}, to_tick_ms(now));
+    store_.get_result_log().add_result(partition.get_header().results,
+                                       {get_flow_tag(id), to_tick_ms(now), *result},
+                                       to_tick_ms(now));
   }
 }
 
@@ -47,7 +48,7 @@ void RequestExecutor::send_fragment_reply(const FragmentTable::Key& key,
                                           const RequestOrigin& origin, Verdict reply) {
   const Partition* partition = store_.find_partition(key.partition);
   if (reply >= kDeferredReply || partition == nullptr ||
-      !output_commit_.defer_verdict(*partition, origin.target, origin.ring_version,
+      !output_commit_.defer_verdict(partition->get_header(), origin.target, origin.ring_version,
                                     partition->get_last_write_number(), reply)) {
     replies_.add_deferred_reply(origin.target, reply);
   }

@@ -159,6 +159,7 @@ void RequestExecutor::execute_held_requests(const std::vector<HeldRequest>& requ
       staged.origin = held.origin;
       staged.reply = &reply;
       staged.partition = store_.find_partition(store_.to_partition(request.id));
+      staged.header = store_.find_header(store_.to_partition(request.id));
       staged.has_key = staged.was_held = true;
       execute_requests<Address>({&staged, 1}, now);
       return reply;

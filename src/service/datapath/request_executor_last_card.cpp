@@ -30,13 +30,13 @@ template <typename Address>
   const bool is_read = decision.change == RecordChange::kNone;
   if (kind == PacketKind::kDeleteRecord || kind == PacketKind::kLoadRecord ||
       is_closed(slot.value) || !(is_read || keeps_state(staged)) ||
-      !replicator_.has_saved_state(*staged.partition, slot)) {
+      !replicator_.has_saved_state(*staged.header, slot)) {
     decision = {
         {}, kNoRule, make_refusal(staged.request, Reason::kUnavailable), RecordChange::kNone};
   }
   if (needs_result) {
     store_.get_result_log().add_result(
-        staged.partition->get_results(),
+        staged.header->results,
         {get_flow_tag(staged.request.id), to_tick_ms(now), make_result(staged, now)},
         to_tick_ms(now));
   }

@@ -13,13 +13,6 @@ Verdict make_refusal(const Request<Address>& request, Reason reason) {
   return make_verdict(request.is_resent() ? Action::kTimeout : Action::kRefused, reason);
 }
 
-template <typename Address>
-DevicePathId get_record_path_id(const StagedRequest<Address>& staged) {
-  return staged.slot->is_empty()
-             ? DevicePathId{0}
-             : staged.partition->get_table(kIsIpv6<Address>).get_device_path_id(*staged.slot);
-}
-
 /// Returns true if the decision keeps a live record, and changes at most its idle timer, its
 /// acknowledgement numbers and their marks. Call before the write.
 template <typename Address>
@@ -28,7 +21,7 @@ bool keeps_state(const StagedRequest<Address>& staged) {
   return !decision.is_new_record && decision.value.is_live() &&
          decision.change != RecordChange::kDelete &&
          !has_state_change(staged.slot->value, decision.value) &&
-         decision.device_path_id == get_record_path_id(staged);
+         decision.device_path_id == staged.record_path_id;
 }
 
 /// Call before the write.
@@ -36,7 +29,7 @@ template <typename Address>
 WriteResult RequestExecutor::make_result(const StagedRequest<Address>& staged,
                                          TimePoint now) const {
   WriteResult result =
-      make_write_result(staged.origin.packet_number, staged.slot->value, get_record_path_id(staged),
+      make_write_result(staged.origin.packet_number, staged.slot->value, staged.record_path_id,
                         staged.decision, policy_.get_rules());
   result.is_reset = depends_on_local_state(staged.request) ? 1 : 0;
   result.follows_refusal =

@@ -16,6 +16,8 @@ struct alignas(16) StagedRequest {
   Verdict* reply;
   /// nullptr if the card has no live copy.
   Partition* partition;
+  /// That of `partition`, if there is one.
+  PartitionHeader* header;
   /// The result of find_slot(), until the next insertion into its table.
   Slot* slot;
   /// Otherwise it is a short IPv6 request without an entry, and only the flags of its key are
@@ -31,6 +33,8 @@ struct alignas(16) StagedRequest {
   // Set by the executor.
   /// The value of `slot` from which `decision` follows.
   RecordValue decided_value;
+  /// Of the entry in `slot`, or 0.
+  DevicePathId record_path_id;
   Decision decision;
 };
 

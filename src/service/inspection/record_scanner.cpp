@@ -91,7 +91,7 @@ RingPosition RecordScanner::scan_positions(const ScanRequest& request, TimePoint
     if ((request.header.flags & ScanRequest::kCountFlag) != 0) {
       const bool is_at_start = position % kPositionsPerPartition == 0;
       counted_record_count_ = counted_record_count_.value_or(0) +
-                              (is_at_start ? partition->get_copy().counts.live_count : 0);
+                              (is_at_start ? partition->get_record_counts().live_count : 0);
       position = std::min(request.range.end, (partition->get_id() + 1) * kPositionsPerPartition);
       entry_budget -= kPartitionCost;
       continue;

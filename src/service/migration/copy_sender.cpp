@@ -87,7 +87,7 @@ std::uint32_t CopySender::send_backfill(CopyRequest& request, std::uint32_t entr
       peers_.send_item(peer, make_item_header(ItemType::kBackfillEnd, partition.get_id(),
                                               partition.get_term(), request.item.copy_version));
   partition.record_sent_backfill(peer.index, request.start_time, request.end_number);
-  copied_record_count_ += partition.get_copy().counts.live_count;
+  copied_record_count_ += partition.get_record_counts().live_count;
   unacknowledged_backfills_.push_back(request);
   network_ready_time_ =
       now + compute_congestion_pause(partition.get_copy().get_entry_count(),
@@ -135,7 +135,9 @@ std::uint32_t CopySender::send_entries(CopyRequest& request, const PartitionCopy
   if (request.cursor.is_at_start()) {
     request.start_time = now;
     if (type != ItemType::kMergeEntry) {
-      entry_count = send_results(peer, copy, make_header(ItemType::kBackfillResults, 0), now);
+      entry_count =
+          send_results(peer, store_.get_live_partition(request.item.partition).get_results(),
+                       make_header(ItemType::kBackfillResults, 0), now);
     }
     if (copy.get_entry_count() != 0) {
       peers_.send_item(peer, make_header(ItemType::kReserveIpv4, copy.tables[0].get_entry_count()));
@@ -151,20 +153,19 @@ std::uint32_t CopySender::send_entries(CopyRequest& request, const PartitionCopy
 }
 
 /// Rule 18. Returns the number of entries that would have the same size.
-std::uint32_t CopySender::send_results(ServicePeer& peer, const PartitionCopy& copy,
+std::uint32_t CopySender::send_results(ServicePeer& peer, const ResultChain& chain,
                                        ItemHeader header, TimePoint now) {
   constexpr std::size_t kMaxResultsPerItem = 64;
   const std::uint32_t now_ms = to_tick_ms(now);
   auto [results, gap_age_ms, is_whole_chain] = store_.get_result_log().read_results(
-      copy.results, 0, state_.get_settings().max_hold / std::chrono::milliseconds(1), now_ms);
+      chain, 0, state_.get_settings().max_hold / std::chrono::milliseconds(1), now_ms);
   for (LoggedResult& logged : results) {
     logged.time_ms = now_ms - logged.time_ms;
   }
   ItemHeader start = header;
   start.type = ItemType::kResultsStart;
-  start.argument =
-      std::min(gap_age_ms.value_or(UINT32_MAX),
-               copy.results.gap_end_ms ? now_ms - *copy.results.gap_end_ms : UINT32_MAX);
+  start.argument = std::min(gap_age_ms.value_or(UINT32_MAX),
+                            chain.gap_end_ms ? now_ms - *chain.gap_end_ms : UINT32_MAX);
   peers_.send_item(peer, start);
   for (std::size_t index = 0; index < results.size(); index += header.argument) {
     header.argument = std::min(results.size() - index, kMaxResultsPerItem);

@@ -69,7 +69,7 @@ class CopySender final : public BackgroundTask {
   template <typename ValueGetter>
   std::uint32_t send_entries(CopyRequest& request, const PartitionCopy& copy, ItemType type,
                              std::uint32_t entry_limit, TimePoint now, ValueGetter&& get_value);
-  std::uint32_t send_results(ServicePeer& peer, const PartitionCopy& copy, ItemHeader header,
+  std::uint32_t send_results(ServicePeer& peer, const ResultChain& chain, ItemHeader header,
                              TimePoint now);
   bool finish_backfill(const CopyRequest& request);
 

@@ -10,20 +10,11 @@
 #include "base/clock.h"
 #include "cluster/assignment.h"
 #include "conntrack/result_log.h"
+#include "service/partition/partition_header.h"
 #include "service/replication/peer_table.h"
 #include "table/record_table.h"
 
 namespace flowring {
-
-struct RecordCounts {
-  std::int64_t live_count = 0;
-  std::int64_t unconfirmed_count = 0;
-
-  void add_counts(const RecordCounts& other, std::int64_t factor = 1) {
-    live_count += factor * other.live_count;
-    unconfirmed_count += factor * other.unconfirmed_count;
-  }
-};
 
 /// A position in the hash order of a partition. It stays valid when entries move or tables resize.
 struct EntryCursor {
@@ -38,8 +29,11 @@ struct EntryCursor {
 
 /// This card's entries of one partition.
 struct PartitionCopy {
-  PartitionCopy(TableContext& context, RingVersion created_version, PartitionId id = 0)
-      : tables{RecordTable(context, false, id), RecordTable(context, true, id)},
+  /// `loads` is nullptr, or has an element for each table. See RecordTable.
+  PartitionCopy(TableContext& context, RingVersion created_version, PartitionId id = 0,
+                TableLoad* loads = nullptr)
+      : tables{RecordTable(context, false, id, loads),
+               RecordTable(context, true, id, loads != nullptr ? loads + 1 : nullptr)},
         created_version(created_version),
         covers_from(created_version) {}
 
@@ -85,21 +79,7 @@ struct PartitionCopy {
   RingVersion created_version;
   /// The copy has every write committed since this ring version.
   RingVersion covers_from;
-  RecordCounts counts;
-  ResultChain results;
 };
-
-enum class PartitionRole : std::uint8_t {
-  kReplica,
-  kAwaitingRelease,  ///< The new owner of an open transfer, before the release (rule 8).
-  kOwner,
-  kReleasing,  ///< The old owner of an open transfer, before it sends the release.
-};
-
-/// Returns true if the log names this card as the owner.
-constexpr bool is_assigned_owner(PartitionRole role) {
-  return role == PartitionRole::kOwner || role == PartitionRole::kAwaitingRelease;
-}
 
 /// Why requests of a partition are held.
 enum class HoldState : std::uint8_t {
@@ -120,22 +100,29 @@ struct RemoteCopy {
 
 using RemoteCopies = boost::container::static_vector<RemoteCopy, 2>;
 
-/// A partition of which this card holds a live copy. Only its methods change its state.
+/// A partition of which this card holds a live copy.
 class alignas(kCacheLineSize) Partition {
  public:
-  Partition(PartitionId id, TableContext& context, RingVersion created_version)
-      : copy_(context, created_version, id), id_(id) {}
+  /// `header` must be new, and outlive the partition.
+  Partition(PartitionId id, PartitionHeader& header, TableContext& context,
+            RingVersion created_version)
+      : header_(header), id_(id), copy_(context, created_version, id, header.table_loads.data()) {
+    header.created_version = created_version;
+  }
+
+  PartitionHeader& get_header() { return header_; }
+  const PartitionHeader& get_header() const { return header_; }
 
   PartitionId get_id() const { return id_; }
-  RingVersion get_term() const { return term_; }
+  RingVersion get_term() const { return header_.term; }
   TimePoint get_term_start_time() const { return term_start_time_; }
-  PartitionRole get_role() const { return role_; }
+  PartitionRole get_role() const { return header_.role; }
   HoldState get_hold_state() const { return hold_state_; }
   bool is_fenced() const { return is_fenced_; }
-  bool is_repairing() const { return is_repairing_; }
+  bool is_repairing() const { return header_.is_repairing; }
   bool may_lack_writes() const { return may_lack_writes_; }
   bool is_backfill_sent() const { return is_backfill_sent_; }
-  WriteNumber get_last_write_number() const { return last_write_number_; }
+  WriteNumber get_last_write_number() const { return header_.last_write_number; }
   /// Requires is_backfill_sent().
   WriteNumber get_backfill_end_number() const { return backfill_end_number_; }
   WriteNumber get_saved_acks_write_number() const { return saved_acks_write_number_; }
@@ -145,25 +132,19 @@ class alignas(kCacheLineSize) Partition {
   bool is_complete() const { return copy_.is_complete(); }
   RecordTable& get_table(bool is_ipv6) { return copy_.get_table(is_ipv6); }
 
-  ResultChain& get_results() { return copy_.results; }
-
-  /// Calls `visit(const RemoteCopy&)` for each. The usual single copy needs no loop.
-  template <typename Visitor>
-  void visit_remote_copies(const Visitor& visit) const {
-    if (remote_copies_.size() == 1) [[likely]] {
-      visit(remote_copies_.front());
-    } else {
-      std::for_each(remote_copies_.begin(), remote_copies_.end(), visit);
-    }
+  const PartitionRecordCounts& get_record_counts() const { return header_.counts; }
+  ResultChain get_results() const { return {header_.results, result_gaps_}; }
+  ResultChainGaps& get_result_gaps() { return result_gaps_; }
+  void clear_results() {
+    header_.results = {};
+    result_gaps_ = {};
   }
 
-  void set_role(PartitionRole role) { role_ = role; }
+  void set_role(PartitionRole role) { header_.role = role; }
   void set_hold_state(HoldState hold_state) { hold_state_ = hold_state; }
   void set_fenced(bool is_fenced) { is_fenced_ = is_fenced; }
-  void record_write(WriteNumber write_number) { last_write_number_ = write_number; }
-  void record_saved_acks_write() { saved_acks_write_number_ = last_write_number_; }
+  void record_saved_acks_write() { saved_acks_write_number_ = header_.last_write_number; }
   void set_first_unsaved_write_number(WriteNumber number) { first_unsaved_write_number_ = number; }
-  void add_record_counts(const RecordCounts& change) { copy_.counts.add_counts(change); }
   /// Call only before the partition is destroyed.
   PartitionCopy extract_copy() { return std::move(copy_); }
 
@@ -176,6 +157,9 @@ class alignas(kCacheLineSize) Partition {
       }
     }
     remote_copies_ = copies;
+    const RemoteCopy sole = copies.size() == 1 && copies[0].is_complete ? copies[0] : RemoteCopy{};
+    header_.sole_replica = sole.peer;
+    header_.replica_version = sole.created_version;
   }
 
   void mark_complete() { copy_.covers_from = 0; }
@@ -196,24 +180,25 @@ class alignas(kCacheLineSize) Partition {
   bool is_unsent(const RecordTable& table, const Slot& slot,
                  bool may_have_changed_state = false) const {
     constexpr std::uint8_t kCheckedFlags = RecordValue::kSteadyFlag | RecordValue::kDirtyFlag;
-    return is_repairing_ && !table.is_marked(slot) &&
+    return header_.is_repairing && !table.is_marked(slot) &&
            (may_lack_writes_ || may_have_changed_state ||
             (slot.value.local_flags & kCheckedFlags) != RecordValue::kSteadyFlag);
   }
 
-  /// The arguments after `new_term` become `is_repairing_` and `may_lack_writes_`.
+  /// The arguments after `new_term` become is_repairing() and may_lack_writes().
   void begin_term(RingVersion new_term, bool lacks_replica, bool has_unknown_writes,
                   TimePoint now) {
     finish_repair();
-    term_ = new_term;
+    header_.term = new_term;
     term_start_time_ = now;
-    ownership_start_time_ = role_ == PartitionRole::kOwner ? ownership_start_time_ : now;
-    is_repairing_ = lacks_replica;
+    ownership_start_time_ = header_.role == PartitionRole::kOwner ? ownership_start_time_ : now;
+    header_.is_repairing = lacks_replica;
     may_lack_writes_ = has_unknown_writes;
     is_backfill_sent_ = false;
   }
   void finish_repair() {
-    if (std::exchange(is_repairing_, false)) {
+    if (header_.is_repairing) {
+      header_.is_repairing = false;
       for (RecordTable& table : copy_.tables) {
         table.clear_marks();
       }
@@ -223,15 +208,15 @@ class alignas(kCacheLineSize) Partition {
   /// Records that the backfill of `peer` began at `start_time` and ends with item `end_number`.
   void record_sent_backfill(PeerIndex peer, TimePoint start_time, WriteNumber end_number) {
     find_remote_copy(peer)->synchronized_at = start_time;
-    if (is_repairing_) {
+    if (header_.is_repairing) {
       is_backfill_sent_ = true;
-      last_write_number_ = backfill_end_number_ = end_number;
+      header_.last_write_number = backfill_end_number_ = end_number;
     }
   }
 
   /// Rule 12: returns false if a request built under `ring_version` must be redirected.
   bool accepts_requests(RingVersion ring_version) const {
-    return is_assigned_owner(role_) && ring_version >= term_;
+    return is_assigned_owner(header_.role) && ring_version >= header_.term;
   }
 
   RemoteCopy* find_remote_copy(PeerIndex peer) {
@@ -268,7 +253,7 @@ class alignas(kCacheLineSize) Partition {
   /// Call before the role changes, and again when the wait of rule 3 ends.
   void record_promotion(TimePoint now) {
     has_only_older_records_ =
-        role_ == PartitionRole::kOwner && to_tick_ms(term_start_time_) != to_tick_ms(now);
+        header_.role == PartitionRole::kOwner && to_tick_ms(term_start_time_) != to_tick_ms(now);
     promoted_at_ = now;
     ownership_start_time_ = now;
     promotion_cursor_ = {};
@@ -291,16 +276,11 @@ class alignas(kCacheLineSize) Partition {
   /// TCP assumes that no segment is in transit for longer (RFC 9293, section 3.4.2).
   static constexpr Duration kMaxSegmentLifetime = std::chrono::seconds(120);
 
-  // In the order of PartitionStore::prefetch_partition().
-  PartitionCopy copy_;
-  RingVersion term_ = 0;
-  PartitionRole role_ = PartitionRole::kReplica;
+  PartitionHeader& header_;
   HoldState hold_state_ = HoldState::kNone;
   /// Mirrors PartitionStore::is_fenced(), which saves a write one cache miss.
   bool is_fenced_ = false;
-  /// Rule 9: from a repair until the new replica acknowledges its backfill.
-  bool is_repairing_ = false;
-  /// While `is_repairing_`: a running card's retired copy may contradict even the steady records,
+  /// While is_repairing(): a running card's retired copy may contradict even the steady records,
   /// so those must reach the new replica too.
   bool may_lack_writes_ = false;
   /// The backfill of that replica is in its stream.
@@ -308,11 +288,11 @@ class alignas(kCacheLineSize) Partition {
   /// No stored record was stamped in the millisecond of `promoted_at_`, before the promotion.
   bool has_only_older_records_ = false;
   PartitionId id_;
-  /// An entry with kDirtyFlag is clean once every remote copy has acknowledged this item.
-  WriteNumber last_write_number_ = 0;
   /// When this card last became the owner without a release, or the wait of rule 3 then ended.
   TimePoint promoted_at_ = TimePoint::min();
   RemoteCopies remote_copies_;
+  PartitionCopy copy_;
+  ResultChainGaps result_gaps_;
   /// Rule 10: the retired copies merged so far.
   std::vector<Copy> merged_sources_;
   TimePoint term_start_time_;

@@ -25,6 +25,7 @@ PartitionStore::PartitionStore(const HashKey& hash_key, std::uint64_t record_lim
     : arena_(uses_arena ? std::make_unique<Arena>(compute_arena_size(record_limit)) : nullptr),
       context_(arena_.get(), hash_key, record_limit),
       result_log_(compute_max_result_count(record_limit)),
+      headers_(select_index_memory(context_)),
       partitions_(select_index_memory(context_)),
       views_(&select_index_memory(context_)) {}
 
@@ -33,13 +34,15 @@ void PartitionStore::set_partition_count(std::uint32_t partition_count) {
     return;
   }
   partitions_.reset_size(partition_count);
+  headers_.reset_size(partition_count);
   views_.resize(get_table_index(partition_count, false));
   terms_.resize(partition_count);
   fence_counts_.resize(partition_count);
 }
 
 Partition& PartitionStore::create_partition(PartitionId id, RingVersion created_version) {
-  Partition& partition = partitions_.emplace_value(id, id, context_, created_version);
+  Partition& partition =
+      partitions_.emplace_value(id, id, headers_.emplace_value(id), context_, created_version);
   partition.set_fenced(is_fenced(id));
   ++live_copy_count_;
   return partition;
@@ -47,7 +50,7 @@ Partition& PartitionStore::create_partition(PartitionId id, RingVersion created_
 
 void PartitionStore::remove_partition(Partition& partition, bool is_retired) {
   const PartitionId id = partition.get_id();
-  get_role_counts(partition.get_role()).add_counts(partition.get_copy().counts, -1);
+  get_role_counts(partition.get_role()).add_counts(partition.get_record_counts(), -1);
   owned_partition_count_ -= is_assigned_owner(partition.get_role()) ? 1 : 0;
   views_[get_table_index(id, false)] = {};
   views_[get_table_index(id, true)] = {};
@@ -57,6 +60,7 @@ void PartitionStore::remove_partition(Partition& partition, bool is_retired) {
     retired_copies_.emplace(name, partition.extract_copy());
   }
   partitions_.erase_value(id);
+  headers_.erase_value(id);
   --live_copy_count_;
 }
 
@@ -67,8 +71,8 @@ const PartitionCopy* PartitionStore::find_retired_copy(PartitionId id,
 }
 
 void PartitionStore::set_role(Partition& partition, PartitionRole role) {
-  get_role_counts(partition.get_role()).add_counts(partition.get_copy().counts, -1);
-  get_role_counts(role).add_counts(partition.get_copy().counts);
+  get_role_counts(partition.get_role()).add_counts(partition.get_record_counts(), -1);
+  get_role_counts(role).add_counts(partition.get_record_counts());
   owned_partition_count_ +=
       int{is_assigned_owner(role)} - int{is_assigned_owner(partition.get_role())};
   partition.set_role(role);
@@ -107,7 +111,8 @@ Slot& PartitionStore::make_room(Partition& partition, bool is_ipv6, Slot& empty_
 }
 
 void PartitionStore::erase_tombstones(Partition& partition) {
-  if (partition.get_copy().get_entry_count() == partition.get_copy().counts.live_count) {
+  if (std::cmp_equal(partition.get_copy().get_entry_count(),
+                     partition.get_record_counts().live_count)) {
     return;
   }
   for (const RecordTable& table : partition.get_copy().tables) {

@@ -36,12 +36,23 @@ class PartitionStore {
   std::uint32_t get_partition_count() const { return partition_count_; }
 
   PartitionId to_partition(FlowHash hash) const {
-    return get_partition(hash, get_partition_count());
+    return flowring::get_partition(hash, get_partition_count());
   }
   PartitionId to_partition(const FlowId& id) const { return to_partition(id.get_hash()); }
   Partition* find_partition(PartitionId id) const { return partitions_.find_value(id); }
   /// Requires a live copy.
   Partition& get_live_partition(PartitionId id) const { return *partitions_.get_address(id); }
+  /// Returns nullptr without a live copy.
+  PartitionHeader* find_header(PartitionId id) const { return headers_.find_value(id); }
+  /// Requires a live copy.
+  PartitionHeader& get_header(PartitionId id) const { return *headers_.get_address(id); }
+  // These load neither the header nor the partition.
+  PartitionId get_partition_id(const PartitionHeader& header) const {
+    return static_cast<PartitionId>(&header - headers_.get_address(0));
+  }
+  Partition& get_partition(const PartitionHeader& header) const {
+    return get_live_partition(get_partition_id(header));
+  }
   Partition& create_partition(PartitionId id, RingVersion created_version);
   /// Ends the live copy, and keeps its entries as a retired copy if `is_retired`.
   void remove_partition(Partition& partition, bool is_retired);
@@ -77,6 +88,17 @@ class PartitionStore {
   /// Returns Partition::get_term() as of the last set_role(), without loading the partition.
   RingVersion get_term(PartitionId id) const { return terms_[id]; }
   void set_role(Partition& partition, PartitionRole role);
+
+  /// See Partition::record_promotion().
+  void record_promotion(Partition& partition, TimePoint now) {
+    partition.record_promotion(now);
+    last_promotion_ms_ = to_tick_ms(now);
+    refresh_views(partition);
+  }
+  /// Returns a lower bound on Partition::get_promotion_age_ms() of all partitions.
+  std::uint32_t get_min_promotion_age_ms(TimePoint now) const {
+    return to_tick_ms(now) - last_promotion_ms_;
+  }
 
   /// Rule 3: while a partition has a fence, this card neither answers for it nor copies it out.
   bool is_fenced(PartitionId id) const { return fence_counts_[id] != 0; }
@@ -114,40 +136,67 @@ class PartitionStore {
       view.prefetch_remainder(*home);
     }
   }
-  /// Starts loading the members that a write uses on the owner, or on a replica.
-  template <bool kIsOwner = true>
+  void prefetch_header(PartitionId id) const { prefetch_object(headers_.get_address(id)); }
+  /// Includes the header.
   void prefetch_partition(PartitionId id) const {
-    prefetch_object<kIsOwner ? 3 : 2>(partitions_.get_address(id));
+    prefetch_header(id);
+    prefetch_object(partitions_.get_address(id));
+  }
+
+  /// Calls `visit(const RemoteCopy&)` for each, without its `synchronized_at`. The usual sole
+  /// replica needs only the header.
+  template <typename Visitor>
+  void visit_remote_copies(const PartitionHeader& header, const Visitor& visit) const {
+    if (header.sole_replica != kNoPeer) [[likely]] {
+      visit(RemoteCopy{header.sole_replica, true, header.replica_version});
+    } else {
+      std::ranges::for_each(get_partition(header).get_remote_copies(), visit);
+    }
+  }
+
+  // As those of RecordTable. They load the partition only on a card that has attributes.
+  DevicePathId get_device_path_id(const PartitionHeader& header, bool is_ipv6,
+                                  const Slot& slot) const {
+    return context_.has_attributes()
+               ? get_partition(header).get_table(is_ipv6).get_device_path_id(slot)
+               : 0;
+  }
+  void set_device_path_id(const PartitionHeader& header, bool is_ipv6, const Slot& slot,
+                          DevicePathId id) {
+    if (id != 0 || context_.has_attributes()) [[unlikely]] {
+      get_partition(header).get_table(is_ipv6).set_device_path_id(slot, id);
+    }
   }
 
   /// Stores `value` in `slot`, the result of find_slot() for `id`. Returns the entry's slot. Only
   /// an insertion into an IPv6 table reads `*remainder`.
   Slot& store_entry(Partition& partition, bool is_ipv6, Slot& slot, const FlowId& id,
                     const KeyRemainder* remainder, const RecordValue& value) {
-    Slot& stored = prepare_entry(partition, is_ipv6, slot, id, remainder, value.state);
+    Slot& stored = prepare_entry(partition.get_header(), is_ipv6, slot, id, remainder, value.state);
     stored.value = value;
     return stored;
   }
 
   /// As store_entry(), but the caller must then store a value of `state` in the result.
-  Slot& prepare_entry(Partition& partition, bool is_ipv6, Slot& slot, const FlowId& id,
+  Slot& prepare_entry(PartitionHeader& header, bool is_ipv6, Slot& slot, const FlowId& id,
                       const KeyRemainder* remainder, RecordState state) {
     const bool has_entry = !slot.is_empty();
-    RecordCounts change = get_record_counts(state);
+    PartitionRecordCounts change = get_record_counts(state);
     if (has_entry) {
       change.add_counts(get_record_counts(slot.value.state), -1);
     }
-    partition.add_record_counts(change);
-    get_role_counts(partition.get_role()).add_counts(change);
+    header.counts.add_counts(change);
+    get_role_counts(header.role).add_counts(change);
     if (has_entry) {
       return slot;
     }
-    RecordTable& table = partition.get_table(is_ipv6);
+    const TableView& view = views_[get_table_index(get_partition_id(header), is_ipv6)];
+    TableLoad& load = header.table_loads[static_cast<std::size_t>(is_ipv6)];
     Slot* empty_slot = &slot;
-    if (!table.has_room(slot)) [[unlikely]] {
-      empty_slot = &make_room(partition, is_ipv6, slot, id);
+    if (!load.has_room(view, slot)) [[unlikely]] {
+      empty_slot = &make_room(get_partition(header), is_ipv6, slot, id);
     }
-    table.insert_key(*empty_slot, id, is_ipv6, remainder);
+    load.insert_key(context_, view, is_ipv6, *empty_slot, id, remainder);
     return *empty_slot;
   }
 
@@ -207,9 +256,9 @@ class PartitionStore {
 
  private:
   /// Returns what one entry counts for. Branch-free: the states of writes are unpredictable.
-  static const RecordCounts& get_record_counts(RecordState state) {
+  static const PartitionRecordCounts& get_record_counts(RecordState state) {
     static constexpr auto kCounts = [] {
-      std::array<RecordCounts, 256> counts;
+      std::array<PartitionRecordCounts, 32> counts;
       for (std::size_t index = 0; index < counts.size(); ++index) {
         const auto counted_state = static_cast<RecordState>(index);
         counts[index] = {is_live_state(counted_state) ? 1 : 0,
@@ -228,9 +277,11 @@ class PartitionStore {
   TableContext context_;
   ResultLog result_log_;
   std::uint32_t partition_count_ = 0;
+  SparseArray<PartitionHeader> headers_;
   SparseArray<Partition> partitions_;
   std::pmr::vector<TableView> views_;
   std::uint64_t view_version_ = 0;
+  std::uint32_t last_promotion_ms_ = 0;
   std::vector<RingVersion> terms_;
   std::vector<std::uint16_t> fence_counts_;
   std::map<std::pair<PartitionId, RingVersion>, PartitionCopy> retired_copies_;

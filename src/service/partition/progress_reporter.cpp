@@ -33,7 +33,7 @@ std::vector<Copy> find_merge_sources(const Partition& partition, const Assignmen
 void ProgressReporter::report_active_transfer(const Partition& partition, TimePoint now) {
   unsent_.active_transfers.push_back(
       {partition.get_id(), partition.get_term(),
-       static_cast<std::uint32_t>(partition.get_copy().counts.live_count)});
+       static_cast<std::uint32_t>(partition.get_record_counts().live_count)});
   measure_transfer_pauses(now);
   if (now - release_time_ > kTransferSeriesGap) {
     max_pause_ = {};

@@ -18,8 +18,7 @@ class PromotionSweeper final : public BackgroundTask {
 
   /// Call when a failed owner may have applied packets to `partition` until `now`.
   void add_partition(Partition& partition, TimePoint now) {
-    partition.record_promotion(now);
-    store_.refresh_views(partition);
+    store_.record_promotion(partition, now);
     promoted_partitions_.push_back(partition.get_id());
     if (partition.is_being_promoted(now)) {
       hold_end_time_ =

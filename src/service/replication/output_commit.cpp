@@ -7,14 +7,14 @@ namespace flowring {
 
 void OutputCommit::add_queues(PeerIndex last_peer) { queues_.resize(last_peer + 1); }
 
-bool OutputCommit::defer_verdict(const Partition& partition, const ReplyTarget& target,
+bool OutputCommit::defer_verdict(const PartitionHeader& header, const ReplyTarget& target,
                                  RingVersion ring_version, WriteNumber write_number,
                                  Verdict verdict) {
-  const PeerIndex peer = replicator_.find_lagging_peer(partition, write_number);
+  const PeerIndex peer = replicator_.find_lagging_peer(header, write_number);
   if (peer == kNoPeer) {
     return false;
   }
-  add_verdict(peer, partition, target, ring_version, write_number, verdict);
+  add_verdict(peer, header, target, ring_version, write_number, verdict);
   Queue& queue = queues_[peer];
   if (const std::span verdicts = queue.ordered.get_values();
       verdicts.size() > 1 && verdicts[verdicts.size() - 2].write_number > write_number) {
@@ -88,9 +88,9 @@ void OutputCommit::handle_assignment_change(const ClusterState& state) {
 
 void OutputCommit::release_or_defer(const WaitingVerdict& waiting) {
   // Without a repair, an owner loses its copy only after all its writes are acknowledged (rule 8).
-  const Partition* partition = store_.find_partition(waiting.partition);
-  if (partition == nullptr || !defer_verdict(*partition, waiting.target, waiting.ring_version,
-                                             waiting.write_number, waiting.verdict)) {
+  const PartitionHeader* header = store_.find_header(waiting.partition);
+  if (header == nullptr || !defer_verdict(*header, waiting.target, waiting.ring_version,
+                                          waiting.write_number, waiting.verdict)) {
     replies_.add_deferred_reply(waiting.target, waiting.verdict);
   }
 }

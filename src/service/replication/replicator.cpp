@@ -2,9 +2,9 @@
 
 namespace flowring {
 
-void Replicator::notify_observer(const Partition& partition, const RecordTable& table,
-                                 const Slot& slot, const RecordValue& value, TimePoint now) {
-  table.read_entry(slot, [&](const auto& previous) {
+void Replicator::notify_observer(Partition& partition, bool is_ipv6, const Slot& slot,
+                                 RecordValue value, TimePoint now) {
+  partition.get_table(is_ipv6).read_entry(slot, [&](const auto& previous) {
     observer_->observe_write(partition, previous, value, now);
   });
 }
@@ -30,7 +30,7 @@ void Replicator::revoke_unacknowledged_ages(Partition& partition, TimePoint now)
   const bool are_saved_acks_acknowledged =
       find_lagging_peer(partition, partition.get_saved_acks_write_number()) == kNoPeer;
   partition.get_copy().visit_entries([&](const RecordTable&, Slot& slot) {
-    if (!slot.value.is_live() || is_acknowledged(partition, slot)) {
+    if (!slot.value.is_live() || is_acknowledged(partition.get_header(), slot)) {
       return;
     }
     // A successor that lacks only the exact age writes the first advance of a saved number.

@@ -33,12 +33,13 @@ class StreamReceiver {
   std::uint64_t get_discarded_write_count() const { return discarded_write_count_; }
 
  private:
-  Partition* find_addressed_partition(const ItemHeader& item) const;
-  bool is_current_write(const Partition& partition, const ItemHeader& item) const;
+  PartitionHeader* find_addressed_partition(const ItemHeader& item) const;
+  bool is_current_write(const PartitionHeader& partition, const ItemHeader& item) const;
   void apply_entry(const EntryItem& item, std::uint32_t now_ms);
   Slot& find_slot(const EntryItem& item) const;
-  Slot& prepare_entry(Partition& partition, Slot& slot, const EntryItem& item);
-  Slot& store_record(Partition& partition, Slot& slot, const EntryItem& item, std::uint32_t now_ms);
+  Slot& prepare_entry(PartitionHeader& partition, Slot& slot, const EntryItem& item);
+  Slot& store_record(PartitionHeader& partition, Slot& slot, const EntryItem& item,
+                     std::uint32_t now_ms);
   Slot* store_tombstone(Partition& partition, Slot& slot, const EntryItem& item);
   void merge_entry(Partition& partition, const EntryItem& item, std::uint32_t now_ms);
   void store_results(Partition& partition, const ItemHeader& item, std::uint32_t now_ms);

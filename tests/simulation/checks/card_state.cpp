@@ -86,7 +86,7 @@ std::string find_partition_mismatch(const Cluster& cluster, const MemberProcess&
   const auto has_same_key = [](const auto& left, const auto& right) {
     return left.first == right.first;
   };
-  if (std::ssize(records) != partition->get_copy().counts.live_count ||
+  if (std::ssize(records) != partition->get_record_counts().live_count ||
       std::adjacent_find(records.begin(), records.end(), has_same_key) != records.end()) {
     return "a duplicate or uncounted record";
   }
