@@ -6,14 +6,13 @@
 #include <bit>
 #include <cerrno>
 #include <cstring>
-#include <map>
-#include <set>
 #include <span>
 #include <system_error>
 
 #include <fmt/core.h>
 
 #include "base/check.h"
+#include "table/gap_index.h"
 #include "table/memory_limit.h"
 #include "table/page_prefaulter.h"
 
@@ -50,7 +49,7 @@ class HugePageMapping {
   void* address_;
 };
 
-constexpr std::size_t kBlockAlignment = 64;
+constexpr std::size_t kBlockAlignment = GapIndex::kAlignment;
 
 constexpr std::size_t align_size(std::size_t size) {
   return (std::max<std::size_t>(size, 1) + kBlockAlignment - 1) / kBlockAlignment * kBlockAlignment;
@@ -59,51 +58,25 @@ constexpr std::size_t align_size(std::size_t size) {
 }  // namespace
 
 struct Arena::Implementation {
-  /// By offset.
-  using Gaps = std::map<std::size_t, std::size_t>;
+  struct Tag {
+    std::uint32_t value;
+    std::size_t block_size;
+  };
 
   explicit Implementation(std::size_t size) : mapping(size) {}
 
   std::size_t to_offset(const void* address) const {
     return std::bit_cast<std::uintptr_t>(address) - std::bit_cast<std::uintptr_t>(bytes.data());
   }
-  void remove_gap(Gaps::iterator gap) {
-    gap_byte_count -= gap->second;
-    gaps_by_size.erase({gap->second, gap->first});
-    gaps.erase(gap);
-  }
-  std::size_t get_largest_gap_size() const {
-    return gaps_by_size.empty() ? 0 : gaps_by_size.rbegin()->first;
-  }
-  /// Joins it with the adjacent ones.
-  void add_gap(std::size_t offset, std::size_t size) {
-    if (const auto next = gaps.find(offset + size); next != gaps.end()) {
-      size += next->second;
-      remove_gap(next);
-    }
-    if (auto previous = gaps.lower_bound(offset); previous != gaps.begin()) {
-      --previous;
-      if (previous->first + previous->second == offset) {
-        offset = previous->first;
-        size += previous->second;
-        remove_gap(previous);
-      }
-    }
-    gap_byte_count += size;
-    gaps.emplace(offset, size);
-    gaps_by_size.emplace(size, offset);
-  }
 
   HugePageMapping mapping;
   std::span<std::byte> bytes = mapping.get_aligned_bytes();
   PagePrefaulter prefaulter{bytes};
   std::size_t used_size = 0;
-  /// The sizes of the free ranges below `used_size`.
-  Gaps gaps;
-  std::set<std::pair<std::size_t, std::size_t>> gaps_by_size;
-  std::size_t gap_byte_count = 0;
+  /// The free ranges below `used_size`.
+  GapIndex gaps{bytes.data()};
   /// By offset.
-  std::map<std::size_t, std::uint32_t> tags;
+  boost::unordered_flat_map<std::size_t, Tag> tags;
 };
 
 Arena::Arena(std::size_t size) : implementation_(std::make_unique<Implementation>(size)) {}
@@ -121,7 +94,7 @@ double Arena::read_resident_headroom() const {
 std::size_t Arena::get_used_size() const { return implementation_->used_size; }
 
 std::size_t Arena::get_allocated_size() const {
-  return implementation_->used_size - implementation_->gap_byte_count;
+  return implementation_->used_size - implementation_->gaps.get_byte_count();
 }
 
 void Arena::set_size_limit(std::size_t size) {
@@ -134,17 +107,17 @@ void Arena::update_pressure() {
   constexpr std::size_t kHighPressureDivisor = 32;
   constexpr std::size_t kCriticalPressureDivisor = 64;
   const Implementation& arena = *implementation_;
-  const std::size_t room =
-      std::max(size_limit_ - std::min(size_limit_, arena.used_size), arena.get_largest_gap_size());
+  const std::size_t room = std::max(size_limit_ - std::min(size_limit_, arena.used_size),
+                                    arena.gaps.get_largest_gap_size());
   pressure_ = room < size_limit_ / kCriticalPressureDivisor ? MemoryPressure::kCritical
               : room < size_limit_ / kHighPressureDivisor   ? MemoryPressure::kHigh
                                                             : MemoryPressure::kNone;
 }
 
-void Arena::set_tag(const void* block, std::uint32_t tag) {
+void Arena::set_tag(const void* block, std::size_t size, std::uint32_t tag) {
   Implementation& arena = *implementation_;
   if (arena.to_offset(block) < arena.bytes.size()) {
-    arena.tags[arena.to_offset(block)] = tag;
+    arena.tags[arena.to_offset(block)] = {tag, align_size(size)};
   }
 }
 
@@ -153,17 +126,23 @@ bool Arena::needs_compaction() const {
   constexpr std::size_t kMaxGapsDivisor = 32;
   constexpr std::size_t kLargeGapDivisor = 64;
   const Implementation& arena = *implementation_;
-  return arena.gap_byte_count > arena.used_size / kMaxGapsDivisor &&
-         (arena.get_largest_gap_size() < arena.used_size / kLargeGapDivisor ||
+  return arena.gaps.get_byte_count() > arena.used_size / kMaxGapsDivisor &&
+         (arena.gaps.get_largest_gap_size() < arena.used_size / kLargeGapDivisor ||
           pressure_ != MemoryPressure::kNone);
 }
 
 std::optional<Arena::TaggedBlock> Arena::find_block_after_gap(const void* address) const {
   const Implementation& arena = *implementation_;
-  auto gap = arena.gaps.lower_bound(address != nullptr ? arena.to_offset(address) : 0);
-  for (; gap != arena.gaps.end(); ++gap) {
-    if (const auto found = arena.tags.find(gap->first + gap->second); found != arena.tags.end()) {
-      return TaggedBlock{&arena.bytes[found->first], found->second};
+  std::size_t offset = address != nullptr ? arena.to_offset(address) : 0;
+  // Skipping the blocks before a near gap is faster than searching all gaps.
+  constexpr int kMaxSkippedCount = 256;
+  for (int count = 0; count < kMaxSkippedCount && arena.tags.contains(offset); ++count) {
+    offset += arena.tags.at(offset).block_size;
+  }
+  while (const std::optional<GapIndex::Gap> gap = arena.gaps.find_next_gap(offset)) {
+    offset = gap->offset + gap->size;
+    if (const auto found = arena.tags.find(offset); found != arena.tags.end()) {
+      return TaggedBlock{&arena.bytes[offset], found->second.value};
     }
   }
   return std::nullopt;
@@ -171,41 +150,39 @@ std::optional<Arena::TaggedBlock> Arena::find_block_after_gap(const void* addres
 
 std::byte* Arena::move_into_gap(std::byte* block, std::size_t size) {
   Implementation& arena = *implementation_;
-  const auto gap = std::prev(arena.gaps.lower_bound(arena.to_offset(block)));
-  const auto [offset, gap_size] = *gap;
-  FLOWRING_CHECK(offset + gap_size == arena.to_offset(block));
-  arena.remove_gap(gap);
-  arena.add_gap(offset + align_size(size), gap_size);
-  auto tag = arena.tags.extract(offset + gap_size);
-  tag.key() = offset;
-  arena.tags.insert(std::move(tag));
+  const std::optional<GapIndex::Gap> gap = arena.gaps.find_gap_before(arena.to_offset(block));
+  FLOWRING_CHECK(gap.has_value());
+  arena.gaps.remove_gap(*gap);
+  auto* moved = static_cast<std::byte*>(std::memmove(&arena.bytes[gap->offset], block, size));
+  arena.gaps.add_gap({gap->offset + align_size(size), gap->size});
+  const Implementation::Tag tag = arena.tags.at(arena.to_offset(block));
+  arena.tags.erase(arena.to_offset(block));
+  arena.tags.emplace(gap->offset, tag);
   update_pressure();
-  return static_cast<std::byte*>(std::memmove(&arena.bytes[offset], block, size));
+  return moved;
 }
 
 void* Arena::do_allocate(std::size_t size, std::size_t alignment) {
   FLOWRING_CHECK(alignment <= kBlockAlignment);
   Implementation& arena = *implementation_;
   const std::size_t block_size = align_size(size);
-  if (const auto fit = arena.gaps_by_size.lower_bound({block_size, 0});
-      fit != arena.gaps_by_size.end()) {
-    const auto [gap_size, offset] = *fit;
-    arena.remove_gap(arena.gaps.find(offset));
-    if (gap_size != block_size) {
-      arena.add_gap(offset + block_size, gap_size - block_size);
+  if (const std::optional<GapIndex::Gap> gap = arena.gaps.find_fitting_gap(block_size)) {
+    arena.gaps.remove_gap(*gap);
+    if (gap->size != block_size) {
+      arena.gaps.add_gap({gap->offset + block_size, gap->size - block_size});
     }
     update_pressure();
-    return &arena.bytes[offset];
+    return &arena.bytes[gap->offset];
   }
-  const auto last_gap = arena.gaps.rbegin();
-  const bool ends_with_gap =
-      last_gap != arena.gaps.rend() && last_gap->first + last_gap->second == arena.used_size;
-  const std::size_t offset = ends_with_gap ? last_gap->first : arena.used_size;
+  // The search can miss a gap that barely fits.
+  const std::optional<GapIndex::Gap> last_gap = arena.gaps.find_gap_before(arena.used_size);
+  const bool extends_gap = last_gap && last_gap->size <= block_size;
+  const std::size_t offset = extends_gap ? last_gap->offset : arena.used_size;
   if (block_size > arena.bytes.size() - offset) [[unlikely]] {
     return std::pmr::new_delete_resource()->allocate(size, alignment);
   }
-  if (ends_with_gap) {
-    arena.remove_gap(std::prev(arena.gaps.end()));
+  if (extends_gap) {
+    arena.gaps.remove_gap(*last_gap);
   }
   arena.used_size = offset + block_size;
   is_headroom_resident_ = false;
@@ -222,7 +199,7 @@ void Arena::do_deallocate(void* pointer, std::size_t size, std::size_t alignment
   Implementation& arena = *implementation_;
   if (const std::size_t offset = arena.to_offset(pointer); offset < arena.bytes.size()) [[likely]] {
     arena.tags.erase(offset);
-    arena.add_gap(offset, align_size(size));
+    arena.gaps.add_gap({offset, align_size(size)});
     update_pressure();
   } else {
     std::pmr::new_delete_resource()->deallocate(pointer, size, alignment);

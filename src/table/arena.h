@@ -21,7 +21,7 @@ enum class MemoryPressure : std::uint8_t {
   kCritical,  ///< Work that allocates must also wait.
 };
 
-/// A best-fit allocator over one huge-page mapping, shared by all tables of a card. Background
+/// A good-fit allocator over one huge-page mapping, shared by all tables of a card. Background
 /// threads fault in the pages beyond the highest allocation, because the first touch of a huge
 /// page takes up to 8 ms in a virtual machine. What does not fit in the mapping comes from the
 /// heap, since a repair can give a card any multiple of its record limit. Not thread-safe.
@@ -55,7 +55,7 @@ class Arena final : public std::pmr::memory_resource {
     std::uint32_t tag;
   };
   /// Declares that the owner of `block`, which `tag` names, can move it.
-  void set_tag(const void* block, std::uint32_t tag);
+  void set_tag(const void* block, std::size_t size, std::uint32_t tag);
   /// Returns true if much memory is in gaps, and none is large enough for many tables.
   bool needs_compaction() const;
   /// Returns the first block with a tag that follows a gap from `address` on, which may be nullptr.

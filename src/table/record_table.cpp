@@ -207,7 +207,7 @@ std::span<std::byte> RecordTable::move_into_gap(std::byte* block) {
 std::byte* RecordTable::allocate_block(std::size_t size) const {
   auto* block = static_cast<std::byte*>(context_->get_memory().allocate(size, kCacheLineSize));
   if (Arena* arena = context_->get_arena()) {
-    arena->set_tag(block, get_table_index(partition_, is_ipv6_));
+    arena->set_tag(block, size, get_table_index(partition_, is_ipv6_));
   }
   return block;
 }
