@@ -30,6 +30,13 @@ class TimeoutHistory {
   }
 
   bool is_empty() const { return periods_.empty(); }
+  /// Calls `visit(const Timeouts&)` for each earlier period.
+  template <typename Visitor>
+  void visit_timeouts(const Visitor& visit) const {
+    for (const Period& period : periods_) {
+      visit(period.timeouts);
+    }
+  }
 
   /// Returns true if the record expired under earlier timeouts.
   /// `copy_version` is the `created_version` of its copy. A period does not apply to a newer copy:

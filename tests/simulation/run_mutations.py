@@ -185,7 +185,7 @@ MUTATIONS = {
     "exact_age_write": Edit(
         "conntrack/tracker.cpp", "} else if (existing->has_exact_age()) {", "} else if (false) {"),
     "idle_age_write": Edit(
-        "service/maintenance/expiry_sweeper.cpp", "kExactAgeDivisor = 8", "kExactAgeDivisor = 2"),
+        "service/maintenance/sweep_filter.h", "kExactAgeDivisor = 8", "kExactAgeDivisor = 2"),
     "restarted_timer_write": Edit(
         "conntrack/record.h", "| kRestartedTimerFlag;", ";"),
     "merged_idle_age": Edit(

@@ -4,7 +4,6 @@
 #include <bit>
 #include <utility>
 
-#include "base/prefetch.h"
 #include "service/partition/record_expiry.h"
 
 namespace flowring {
@@ -16,7 +15,6 @@ constexpr double kPreferredSlotsPerSecond = 500'000;
 /// Steps are early while one entry in this many has expired, over about kMaxExpiryExcess entries.
 constexpr std::int64_t kEntriesPerExpiredRecord = 8;
 constexpr std::int64_t kMaxExpiryExcess = 4096;
-constexpr std::size_t kGroupSlotCount = 64;
 /// Of one step, and of one table in a pass. Records may keep expiring in a large table.
 constexpr std::size_t kMaxRepeatedVisitCount = 32;
 constexpr std::uint32_t kMaxRepeatCount = 8;
@@ -24,63 +22,26 @@ constexpr std::uint32_t kMaxRepeatCount = 8;
 constexpr Duration kWakeUpSlack = std::chrono::milliseconds(100);
 constexpr Duration kBlockedRetryInterval = std::chrono::milliseconds(1);
 
-/// A record gets kExactAgeFlag once it has been idle for its timeout over this divisor, which
-/// bounds how much a failover prolongs it. See journal/idle-timers.md.
-constexpr std::uint32_t kExactAgeDivisor = 8;
-/// The acknowledgement numbers of a TCP connection are replicated once it has been idle this long.
-/// See journal/reset-validation.md.
-constexpr std::uint32_t kAckReplicationAgeMs = 10'000;
-
-/// The idle times below which a replied or established record needs no work.
-struct MinIdleTimes {
-  std::uint32_t steady_ms;
-  std::uint32_t other_ms;
-};
-
-MinIdleTimes compute_min_idle_times(const Timeouts& timeouts, std::uint32_t promotion_age_ms) {
-  return {std::min({get_min_steady_timeout_ms(timeouts, ip_protocol::kTcp) / kExactAgeDivisor,
-                    get_min_steady_timeout_ms(timeouts, ip_protocol::kUdp) / kExactAgeDivisor,
-                    kAckReplicationAgeMs}),
-          std::min({get_min_open_timeout_ms(timeouts) / kExactAgeDivisor, kAckReplicationAgeMs,
-                    promotion_age_ms})};
-}
-
-/// Returns a bit for each of the at most 64 `slots` that may need work.
-/// Branch-free, because the content of a slot is unpredictable.
-std::uint64_t find_candidates(std::span<const Slot> slots, MinIdleTimes min_idle_times,
-                              std::uint32_t now_ms) {
-  // Indexed by kRestartedTimerFlag and kSteadyFlag.
-  static_assert(RecordValue::kSteadyFlag == 2 * RecordValue::kRestartedTimerFlag);
-  const std::array min_idle_ms = {min_idle_times.other_ms, 0U, min_idle_times.steady_ms, 0U};
-  constexpr std::uintptr_t kPrefetchByteCount = 32 * kCacheLineSize;
-  constexpr unsigned kUsedStates = ~(1U << static_cast<unsigned>(RecordState::kEmpty));
-  constexpr unsigned kOpenStates = 1U << static_cast<unsigned>(RecordState::kReplied) |
-                                   1U << static_cast<unsigned>(RecordState::kEstablished);
-  std::uint64_t mask = 0;
-  for (std::size_t index = 0; index < slots.size(); ++index) {
-    const RecordValue& value = slots[index].value;
-    prefetch_line(reinterpret_cast<const std::byte*>(&value) + kPrefetchByteCount);
-    const std::size_t flag_index =
-        value.local_flags / RecordValue::kRestartedTimerFlag % min_idle_ms.size();
-    const auto is_recent =
-        static_cast<unsigned>(now_ms - value.last_seen_ms < min_idle_ms[flag_index]);
-    const unsigned states = kUsedStates & ~(kOpenStates * is_recent);
-    mask |= std::uint64_t{states >> static_cast<unsigned>(value.state) % 32 & 1U} << index;
-  }
-  return mask;
-}
-
 bool is_swept(const Partition* partition) {
   return partition != nullptr && partition->get_role() == PartitionRole::kOwner &&
          !partition->get_remote_copies().empty();
+}
+
+std::span<Slot> get_group(const RecordTable& table, std::size_t first_index) {
+  const std::span slots = table.get_slots().subspan(first_index);
+  return slots.first(std::min(SweepFilter::kMaxSlotCount, slots.size()));
+}
+
+bool has_keyed_timeout(const RecordValue& value, const TrackerRules& rules) {
+  return !is_tcp_state(value.state) || !rules.timeouts->port_overrides.empty() ||
+         !rules.timeout_history->is_empty();
 }
 
 /// Returns `visit(key)`. Decrypts the key only if the record's timeout depends on it.
 template <typename Visitor>
 auto visit_timeout_key(const RecordTable& table, const Slot& slot, const TrackerRules& rules,
                        const Visitor& visit) {
-  if (is_tcp_state(slot.value.state) && rules.timeouts->port_overrides.empty() &&
-      rules.timeout_history->is_empty()) {
+  if (!has_keyed_timeout(slot.value, rules)) {
     return visit(FlowKey<Ipv4Address>{});
   }
   return table.read_entry(slot, [&](const auto& entry) { return visit(entry.key); });
@@ -91,6 +52,10 @@ auto visit_timeout_key(const RecordTable& table, const Slot& slot, const Tracker
 StepWork ExpirySweeper::run_step(std::uint32_t entry_limit, TimePoint now) {
   const std::uint32_t write_limit = 1 + entry_limit / 2;
   Budget budget{kStepSlotCount, write_limit};
+  if (const std::pair inputs(state_.get_version(), rules_.timeout_history->is_empty());
+      std::exchange(filter_inputs_, inputs) != inputs) {
+    filter_.set_timeouts(*rules_.timeouts, *rules_.timeout_history);
+  }
   repeat_visits(budget, now);
   const std::int64_t pass_slot_count = budget.slot_count;
   while (!budget.is_exhausted()) {
@@ -214,6 +179,19 @@ void ExpirySweeper::schedule_step(std::int64_t scanned_slot_count, TimePoint now
   }
 }
 
+/// Applies the filter to the group from `first_index`, and starts loading the candidates' keys.
+std::uint64_t ExpirySweeper::find_candidates(const Partition& partition, const RecordTable& table,
+                                             std::size_t first_index, TimePoint now) const {
+  const std::span group = get_group(table, first_index);
+  const std::uint64_t candidates =
+      filter_.find_candidates(group, partition.get_promotion_age_ms(now), to_tick_ms(now));
+  for (std::uint64_t mask = table.is_ipv6() ? candidates : 0; mask != 0; mask &= mask - 1) {
+    const Slot& slot = group[std::countr_zero(mask)];
+    table.get_view().prefetch_remainder(slot, has_keyed_timeout(slot.value, rules_));
+  }
+  return candidates;
+}
+
 /// Returns true if `visit` has reached the end of the table.
 bool ExpirySweeper::sweep_table(Partition& partition, const RecordTable& table, Visit& visit,
                                 Budget& budget, TimePoint now) {
@@ -230,22 +208,26 @@ bool ExpirySweeper::sweep_table(Partition& partition, const RecordTable& table, 
     visit.run_start_index = index;
     return false;
   };
-  const MinIdleTimes min_idle_times =
-      compute_min_idle_times(state_.get_settings().timeouts, partition.get_promotion_age_ms(now));
   // This step's own writes would make some of the records count as unacknowledged again.
   const bool is_clean =
       visit.repeat_count != 0 && !partition.is_repairing() &&
       replicator_.find_lagging_peer(partition, partition.get_last_write_number()) == kNoPeer;
   bool can_write = false;
+  bool has_next_mask = false;
+  std::uint64_t next_mask = 0;
   while (index < slots.size()) {
     if (budget.is_exhausted()) {
       visit.blocked_since.reset();
       return interrupt_visit();
     }
-    const std::span group = slots.subspan(index, std::min(kGroupSlotCount, slots.size() - index));
-    table.prefetch_remainders(index + kGroupSlotCount, kGroupSlotCount);
-    for (std::uint64_t mask = find_candidates(group, min_idle_times, to_tick_ms(now)); mask != 0;
-         mask &= mask - 1) {
+    const std::span group = get_group(table, index);
+    const std::uint32_t entry_count = table.get_entry_count();
+    std::uint64_t mask = has_next_mask ? next_mask : find_candidates(partition, table, index, now);
+    has_next_mask = budget.slot_count > std::ssize(group);
+    if (has_next_mask) {  // The keys of the next group load meanwhile.
+      next_mask = find_candidates(partition, table, index + group.size(), now);
+    }
+    for (; mask != 0; mask &= mask - 1) {
       Slot& slot = group[std::countr_zero(mask)];
       if (is_clean && slot.value.is_live()) {
         slot.value.local_flags &= ~RecordValue::kDirtyFlag;
@@ -262,6 +244,7 @@ bool ExpirySweeper::sweep_table(Partition& partition, const RecordTable& table, 
       }
     }
     index += group.size();
+    has_next_mask &= table.get_entry_count() == entry_count;  // An erasure moves later entries.
     budget.slot_count -=
         std::clamp<std::int64_t>(std::int64_t{index} - visit.slot_index, 0, std::ssize(group));
   }

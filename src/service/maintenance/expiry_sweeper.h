@@ -3,8 +3,10 @@
 #include <cstdint>
 #include <deque>
 #include <optional>
+#include <utility>
 
 #include "service/datapath/request_executor.h"
+#include "service/maintenance/sweep_filter.h"
 #include "service/scheduling/background_task.h"
 
 namespace flowring {
@@ -75,6 +77,8 @@ class ExpirySweeper final : public BackgroundTask {
   void write_slot(Partition& partition, const RecordTable& table, Slot& slot,
                   const RecordValue& value, TimePoint now);
   void schedule_step(std::int64_t scanned_slot_count, TimePoint now);
+  std::uint64_t find_candidates(const Partition& partition, const RecordTable& table,
+                                std::size_t first_index, TimePoint now) const;
   bool sweep_table(Partition& partition, const RecordTable& table, Visit& visit, Budget& budget,
                    TimePoint now);
   std::optional<RecordValue> examine_slot(Partition& partition, const RecordTable& table,
@@ -96,6 +100,9 @@ class ExpirySweeper final : public BackgroundTask {
   TimePoint early_step_time_ = TimePoint::min();
   TimePoint wake_up_time_ = TimePoint::min();
   std::uint64_t deleted_record_count_ = 0;
+  /// When `filter_` got its timeouts: the ring version, and whether the TimeoutHistory was empty.
+  std::pair<RingVersion, bool> filter_inputs_;
+  SweepFilter filter_;
 };
 
 }  // namespace flowring
