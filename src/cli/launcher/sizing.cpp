@@ -71,8 +71,8 @@ double compute_required_bytes(CardCounts counts, std::uint64_t record_limit) {
 }  // namespace
 
 CardCounts choose_card_counts(const Machine& machine) {
-  return {.service = std::clamp(machine.core_count / 4, 4U, 16U),
-          .interface = std::clamp(machine.core_count / 8, 2U, 8U)};
+  return {.service = std::max(machine.core_count / 2, 4U),
+          .interface = std::max(machine.core_count / 4, 2U)};
 }
 
 std::uint64_t choose_capacity_per_card(const Machine& machine, CardCounts counts) {

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <numeric>
 
 #include "base/text_file.h"
@@ -119,6 +120,17 @@ TEST(SizingTest, cards_of_a_crowded_host_stay_on_the_cpus_of_their_role_and_poll
                 .front()
                 .polling_interval_factor,
             1);
+}
+
+TEST(SizingTest, each_card_of_the_default_layout_has_a_dedicated_core) {
+  for (std::uint32_t core_count = 8; core_count <= 256; ++core_count) {
+    const Machine machine = make_machine(core_count);
+    const CardCounts counts = choose_card_counts(machine);
+    const CpuLayout layout = plan_cpu_layout(machine, counts, {});
+    EXPECT_TRUE(std::ranges::all_of(place_cards(layout, counts), &DaemonConfig::dedicated_cpu))
+        << core_count;
+    EXPECT_GE(layout.client_cpus.size(), 2) << core_count;
+  }
 }
 
 TEST(SizingTest, automatic_layout_shares_all_cpus_but_those_of_clients_and_the_controller) {
