@@ -1,6 +1,9 @@
 # Three simulator seeds give a wrong verdict
 
-Open, and not analysed. 51,000 new seeds ran on e52a7305: 30,000 plain from 111000000, 17,000 `--embedded` from 112000000, and 4,000 `--domains` from 113000000.
+Fixed. The causes are in the entries on [111023299](bug-short-request-overtakes-a-held-one.md), [112001471](bug-acknowledgement-verified-a-reset-and-was-dropped.md)
+and [the fragments](bug-fragment-timeout-runs-during-a-failure.md); `grep -l SEED journal/*` finds the others. The rest of this entry is from before the analysis.
+
+51,000 new seeds ran on e52a7305: 30,000 plain from 111000000, 17,000 `--embedded` from 112000000, and 4,000 `--domains` from 113000000.
 Twenty failed. Each seed replays only on that commit's code, because most changes alter the schedules.
 
 | Seed | The checker's report |
