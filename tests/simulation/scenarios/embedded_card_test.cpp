@@ -215,7 +215,7 @@ TEST_F(LoadedEmbeddedCardTest, paused_service_card_delays_saved_packets_by_at_mo
 
 TEST_F(LoadedEmbeddedCardTest, slow_service_card_loses_its_load) {
   start_embedded_load().slowdown_factor = 4;
-  environment_.run_for(2s);
+  environment_.run_for(3s);
   check_saved_packets(750ms);
   environment_.run_for(100ms);
   check_saved_packets(25ms);

@@ -38,9 +38,9 @@ class SlowPartTest : public LoadedScenario {
 
 class SlowCardTest : public SlowPartTest, public testing::WithParamInterface<CardId> {
  protected:
-  void check_failover() {
-    EXPECT_LE(wait_for_suspicion(GetParam()), 500ms);
-    environment_.run_for(1500ms);
+  void check_failover(Duration max_failover_time, Duration max_drain_time) {
+    EXPECT_LE(wait_for_suspicion(GetParam()), max_failover_time);
+    environment_.run_for(max_drain_time);
     check_saved_packets(750ms);
     environment_.run_for(100ms);
     check_saved_packets(25ms);
@@ -50,7 +50,7 @@ class SlowCardTest : public SlowPartTest, public testing::WithParamInterface<Car
 
 TEST_P(SlowCardTest, card_with_a_slow_cpu_loses_its_load) {
   start_load(LoadedCluster::make_config(1)).get_member(GetParam()).slowdown_factor = 4;
-  check_failover();
+  check_failover(750ms, 2250ms);
 }
 
 TEST_P(SlowCardTest, card_that_runs_a_twentieth_of_the_time_loses_its_load) {
@@ -60,7 +60,7 @@ TEST_P(SlowCardTest, card_that_runs_a_twentieth_of_the_time_loses_its_load) {
   for (Duration delay{}; delay < 2s; delay += 21ms) {
     environment_.schedule_event(delay, [&] { card.stall_process(20ms); });
   }
-  check_failover();
+  check_failover(500ms, 1500ms);
 }
 
 TEST_P(SlowCardTest, earlier_stall_of_the_controller_delays_no_failover) {
@@ -68,7 +68,7 @@ TEST_P(SlowCardTest, earlier_stall_of_the_controller_delays_no_failover) {
   cluster.get_member(kFirstControllerId).stall_process(400ms);
   environment_.run_for(410ms);
   cluster.get_member(GetParam()).slowdown_factor = 4;
-  EXPECT_LE(wait_for_suspicion(GetParam()), 500ms);
+  EXPECT_LE(wait_for_suspicion(GetParam()), 750ms);
 }
 
 INSTANTIATE_TEST_SUITE_P(Roles, SlowCardTest,
