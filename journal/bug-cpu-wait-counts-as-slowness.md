@@ -1,5 +1,7 @@
 # A card that waited for a CPU, like all the others, was failed over as slow
 
+Its rules are superseded by [detector-redesign.md](detector-redesign.md).
+
 **Found by** `bench/run.py T6-T7 --events 1 --rate 20M` on the chassis, in both of its runs, and by cluster tests on a busy machine.
 
 **How it showed.** While the tables filled: "service card 43 is suspected: packets kept waiting over 50 ms for it, and in 224 ms it decided 42% of the packets that a healthy card does". With 12 + 3 cards on 8 busy CPUs, 3 of the first 4 fills had such a suspicion, and none of the next 12. At a load average near 100, a test's healthy cards went for a round trip that was "56 ms longer". The tests of `unit_hosts.py` hid that with `slow_delay_ms=10000`.

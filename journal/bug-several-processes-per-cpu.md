@@ -1,4 +1,6 @@
-# Healthy cards are suspected with several runnable processes per CPU (open)
+# Healthy cards are suspected with several runnable processes per CPU
+
+Fixed by the stall allowance of [detector-redesign.md](detector-redesign.md). The test now passes.
 
 **Found by** benchmarks on a machine with five runnable processes per CPU, which had 70 wrong suspicions.
 

@@ -1,5 +1,7 @@
 # Cluster tests fail on a starved machine (partly open)
 
+Its rules are superseded by [detector-redesign.md](detector-redesign.md).
+
 **Found by** CI on busy machines. [fault-tests.md](fault-tests.md#on-a-starved-machine) lists the seven failures. The tests themselves were not rerun under contention; their symptoms were reproduced as follows.
 
 | Symptom | Reproduction | State |

@@ -1,5 +1,7 @@
 # Failing over slow cards and hosts
 
+Its rules are superseded by [detector-redesign.md](detector-redesign.md).
+
 ## Problem
 
 A card that ran 5% of the time cost up to 32 M saved packets while its replicas were healthy. On six machines,

@@ -26,7 +26,7 @@ ControllerSession::ControllerSession(const MemberConfig& config, const ClusterSt
       discovered_controllers_(config.controller_addresses.size(), kNoNode) {}
 
 void ControllerSession::handle_message(NodeId sender, const proto::ControlMessage& message,
-                                       TimePoint now) {
+                                       TimePoint /*now*/) {
   if (message.has_heartbeat_reply()) {
     if (observed_version_ == 0 && message.ring_version() != 0) {
       request_heartbeat();  // Completes the join request.
@@ -53,12 +53,6 @@ void ControllerSession::handle_message(NodeId sender, const proto::ControlMessag
         *reply.mutable_probe_reply()->mutable_rule_hits() = rule_hit_encoder_.encode_increments(
             state_.get_active_policy().version, statistics.rule_hit_counts);
       }
-    }
-    if (message.probe().requests_load()) {
-      CardStatistics load = collect_statistics(false);
-      // The card's own value may be the start of its previous cycle, before a stall.
-      load.clock_seconds = to_seconds(now.time_since_epoch());
-      *reply.mutable_probe_reply()->mutable_load() = encode_statistics(load);
     }
     channel_.send_message(sender, reply);
   }
@@ -153,7 +147,7 @@ void ControllerSession::set_has_policy_sets(bool has_policy_sets) {
 }
 
 TimePoint ControllerSession::process_timeouts(TimePoint now) {
-  if (now >= heartbeat_time_) {
+  if (now >= heartbeat_time_ || is_heartbeat_requested_) {
     send_heartbeat(now);
   }
   if (has_failure_to_report_) {
@@ -166,6 +160,8 @@ void ControllerSession::send_heartbeat(TimePoint now) {
   // The members of a host share a clock. They send together, so that a relay can combine them.
   const Duration interval =
       std::min(state_.get_settings().heartbeat_interval, kMaxHeartbeatInterval);
+  const Duration delay = heartbeat_time_ == TimePoint::min() ? Duration{} : now - heartbeat_time_;
+  is_heartbeat_requested_ = false;
   heartbeat_time_ = now + interval * 3 / 2;
   heartbeat_time_ -= heartbeat_time_.time_since_epoch() % interval;
   if (leader_ == config_.node_id) {
@@ -185,6 +181,7 @@ void ControllerSession::send_heartbeat(TimePoint now) {
   proto::Heartbeat& heartbeat = *message.mutable_heartbeat();
   heartbeat.set_history_hash(state_.get_history_hash());
   heartbeat.set_is_seeking_leader(is_seeking_leader_);
+  heartbeat.set_delay_us(std::max(delay, {}) / std::chrono::microseconds(1));
   if (is_seeking_leader_ && config_.role == MemberRole::kServiceCard) {
     heartbeat.set_service_card_host(config_.address.host);
   }
@@ -202,8 +199,10 @@ void ControllerSession::send_heartbeat(TimePoint now) {
     heartbeat.set_expected_generation(config_.expected_generation);
   } else {
     // A status request does not wait for an application, so it uses these statistics.
-    *heartbeat.mutable_statistics() =
-        encode_statistics(collect_statistics(is_embedded_card(config_.card_id)));
+    CardStatistics statistics = collect_statistics(is_embedded_card(config_.card_id));
+    // The card's own value may be the start of its previous cycle, before a stall.
+    statistics.clock_seconds = to_seconds(now.time_since_epoch());
+    *heartbeat.mutable_statistics() = encode_statistics(statistics);
   }
   send_to_controllers(message);
   has_failure_to_report_ = has_failure_to_report_ || !exited_nodes_.empty();

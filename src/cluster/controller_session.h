@@ -33,7 +33,7 @@ class ControllerSession {
   /// Returns false if the rate limit suppressed the report.
   bool report_overdue(NodeId peer, TimePoint now);
   void report_backlogs(std::span<const Backlog> backlogs);
-  void request_heartbeat() { heartbeat_time_ = TimePoint::min(); }
+  void request_heartbeat() { is_heartbeat_requested_ = true; }
   /// See Heartbeat::has_policy_sets.
   void set_has_policy_sets(bool has_policy_sets);
   /// Skips a controller whose link is full.
@@ -62,6 +62,7 @@ class ControllerSession {
   /// stalls.
   std::uint32_t unanswered_heartbeat_count_ = 0;
   TimePoint heartbeat_time_ = TimePoint::min();
+  bool is_heartbeat_requested_ = false;
   RingVersion observed_version_ = 0;
   bool has_policy_sets_ = false;
 

@@ -238,6 +238,15 @@ MUTATIONS = {
     "own_isolation": Edit(
         "controller/failure/report_verifier.cpp", "host_monitor_.was_cut_off(self_, now) &&",
         "false &&"),
+    "isolation_from_a_large_domain": Edit(
+        "controller/failure/host_monitor.cpp", "!has_all_partitions_without(state_, silent_nodes)",
+        "false"),
+    "survivor_allowance": Edit(
+        "controller/failure/host_monitor.cpp", "= !host.has_missed_round;", "= false;"),
+    "stall_allowance": Edit(
+        "controller/failure/detection_timeouts.h", "kStallFactor = 4", "kStallFactor = 0"),
+    "overload_guard": Edit(
+        "controller/failure/slow_part.cpp", "backlogs.is_overloaded() ||", "false ||"),
     "links_after_a_cut": Edit(
         "controller/failure/report_verifier.cpp", "timeouts_.get_recovery_timeout()", "Duration{}"),
     "backlogs_after_a_cut": Edit(

@@ -6,11 +6,25 @@
 
 namespace flowring {
 
-/// Every timeout of the FailureDetector.
+/// The time from a fault to its suspicion. The examples have `suspicion_timeout` T = 150 ms, and
+/// the other settings' defaults.
 ///
-/// A card is suspected when a peer has waited `suspicion_timeout` for it and it then leaves a probe
-/// unanswered until get_probe_deadline(), or for up to `max_stall` more if it seems to lack CPU
-/// time.
+///   Cause               Time                                            Example
+///   kUnansweredProbe    T until the report, and T/4 for the probe       188 ms
+///   kFailedLink         T until the report, and T/2 after the probes    225 ms
+///   kMissingHeartbeats  heartbeat_timeout, as for kLeaderLoss           1 s
+///   kSlowness           get_max_lost_time() / the card's loss of speed  400 ms at a quarter speed
+///                       or get_max_late_time()                          300 ms
+///
+/// A report comes up to T/4 late, and a rate up to one heartbeat_interval. The replicas answer one
+/// commit and at most `lease_duration` after the suspicion. Four terms lengthen the wait:
+///
+///   Stall allowance     StallMonitor, and a host that applies a failover  heartbeat_timeout / 2
+///   Runnable process    On the leader's host                              max_stall
+///   Queueing delay      Of the link to the card                           T
+///   Back-off            After a wrong suspicion                           4 * heartbeat_timeout
+///
+/// The waits of a host that was just cut off count only after get_recovery_timeout().
 class DetectionTimeouts {
  public:
   /// `state` must outlive the object.
@@ -36,6 +50,18 @@ class DetectionTimeouts {
 
   Duration get_heartbeat_timeout() const { return get_settings().heartbeat_timeout + backoff_; }
 
+  /// A backlogged card is slow once it is this far behind a healthy one. `is_urgent` is for a
+  /// service card that has nearly stopped, whose packets must still outlast its lease.
+  Duration get_max_lost_time(bool is_urgent) const {
+    return (is_urgent ? 3 : 6) * get_settings().slow_delay + stall_allowance_;
+  }
+
+  /// A host is distant once all its replies have been late for this long. A regulated queue gets
+  /// short within it, unlike a path.
+  Duration get_max_late_time() const {
+    return std::max(6 * get_settings().slow_delay, 2 * get_response_limit()) + stall_allowance_;
+  }
+
   /// For this long after a host's isolation, waits that began during it are still reported, and
   /// links whose retransmissions have backed off still deliver nothing.
   Duration get_recovery_timeout() const {
@@ -45,6 +71,16 @@ class DetectionTimeouts {
   /// A card repeats a report at least four times per timeout, and after any progress waits a whole
   /// timeout. Two stalls of a peer with one answer between them must not look like one failed link.
   Duration get_report_lifetime() const { return get_settings().suspicion_timeout * 3 / 4; }
+
+  /// The stall that a healthy card may have at present.
+  Duration get_stall_allowance() const { return stall_allowance_; }
+  /// A failover that waits this much longer still ends before packets time out.
+  Duration get_max_stall_allowance() const { return get_settings().heartbeat_timeout / 2; }
+  /// `common_stall` is the result of StallMonitor::measure_common_stall().
+  void set_common_stall(Duration common_stall) {
+    constexpr int kStallFactor = 4;
+    stall_allowance_ = std::min(kStallFactor * common_stall, get_max_stall_allowance());
+  }
 
   /// Doubles the back-off, once per round of suspicions. Call for a suspected service card that is
   /// heard again. Repairs stall cards and links, so with fixed timeouts they cause further repairs.
@@ -67,6 +103,7 @@ class DetectionTimeouts {
   const Settings& get_settings() const { return state_.get_settings(); }
 
   const ClusterState& state_;
+  Duration stall_allowance_{};
   Duration backoff_{};
   /// Suspicions up to this version were made with a lower back-off.
   RingVersion backoff_version_ = 0;

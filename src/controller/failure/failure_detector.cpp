@@ -21,17 +21,33 @@ std::int64_t to_milliseconds(Duration duration) { return duration / std::chrono:
 
 void FailureDetector::handle_message(NodeId sender, const proto::ControlMessage& message,
                                      TimePoint now) {
-  // An application's rate is no measure for a standalone interface card.
-  const Member* member = state_.find_member(sender);
-  if (member != nullptr && !(member->is_embedded() && message.has_heartbeat())) {
-    slow_card_monitor_.handle_message(sender, message, host_monitor_.was_cut_off(sender, now), now);
+  if (state_.is_confirmed_dead(sender)) {
+    return;
+  }
+  const Member& member = *state_.find_member(sender);
+  // An application's stalls and rate are no measure for the cards.
+  if (message.heartbeat().has_statistics() && !member.is_embedded()) {
+    stall_monitor_.record_stall(sender, std::chrono::microseconds(message.heartbeat().delay_us()),
+                                now);
+    if (member.role != MemberRole::kController) {
+      backlogs_.record_heartbeat(member, message.heartbeat().statistics(), now);
+    }
+  }
+  for (const proto::Backlog& backlog : message.failure_report().backlogs()) {
+    const Member* card = state_.find_member(backlog.node());
+    if (member.is_reachable() && card != nullptr && card->role != MemberRole::kController &&
+        (!host_monitor_.was_cut_off(sender, now) || card->address.host == member.address.host)) {
+      backlogs_.record_report(sender, backlog, now);
+    }
   }
   for (const NodeId node : message.failure_report().overdue_nodes()) {
     handle_overdue_report(sender, node, now);
   }
-  // The ids of status polls are independent of the verifier's.
+  // The id of a status poll is no send time.
   if (message.has_probe_reply() && !message.probe_reply().has_statistics()) {
-    verifier_.handle_probe_reply(sender, message.probe_reply().id(), now);
+    const TimePoint send_time{Duration(message.probe_reply().id())};
+    host_monitor_.handle_probe_reply(sender, send_time, now);
+    verifier_.handle_probe_reply(sender, send_time, now);
   }
 }
 
@@ -39,7 +55,7 @@ std::string FailureDetector::describe_slowness(const Member& member, TimePoint n
   if (is_suspected_for_slowness(member)) {
     return member.failure_reason;
   }
-  if (member.is_reachable() && slow_card_monitor_.has_recurring_backlog(member.node_id, now)) {
+  if (member.is_reachable() && backlogs_.has_recurring_backlog(member.node_id, now)) {
     return fmt::format("packets keep waiting over {} ms for it",
                        to_milliseconds(state_.get_settings().slow_delay));
   }
@@ -47,32 +63,29 @@ std::string FailureDetector::describe_slowness(const Member& member, TimePoint n
 }
 
 void FailureDetector::handle_overdue_report(NodeId reporter, NodeId peer, TimePoint now) {
-  if (state_.is_confirmed_dead(reporter) || !state_.is_reachable(peer) || peer == self_ ||
-      peer == reporter) {
+  if (!state_.is_reachable(peer) || peer == self_ || peer == reporter) {
     return;
   }
   // A card of the side that serves must be able to return, and to replace `peer`.
   if (!verifier_.is_behind_cut(reporter, peer)) {
     rejoin_policy_.record_overdue_report(reporter, now);
   }
-  if (!state_.is_reachable(reporter)) {
-    return;
+  if (state_.is_reachable(reporter)) {
+    verifier_.handle_overdue_report(reporter, peer, now);
   }
-  // While one slow part is out, another keeps its load, and so its long duty cycles.
-  const bool is_peer_slow = slow_card_monitor_.has_recurring_backlog(peer, now) &&
-                            std::ranges::any_of(state_.get_members(), is_suspected_for_slowness);
-  verifier_.handle_overdue_report(reporter, peer, is_peer_slow, now);
 }
 
 void FailureDetector::handle_own_stall(Duration stall_duration, TimePoint now) {
   if (stall_duration > state_.get_settings().heartbeat_timeout / 4) {
     observation_time_ = now;
   }
+  stall_monitor_.record_stall(self_, stall_duration, now);
   verifier_.handle_own_stall(stall_duration);
 }
 
 void FailureDetector::handle_rebalance_progress(bool is_degraded, bool is_rebalancing) {
   if (!is_degraded) {
+    host_monitor_.record_repair_end();
     timeouts_.limit_backoff(!is_rebalancing && rejoin_policy_.get_refuted_suspicion_version() == 0);
   }
 }
@@ -80,14 +93,21 @@ void FailureDetector::handle_rebalance_progress(bool is_degraded, bool is_rebala
 void FailureDetector::update_histories(TimePoint now) {
   std::erase_if(histories_, [&](const auto& item) { return state_.is_confirmed_dead(item.first); });
   for (const Member& member : state_.get_members()) {
-    histories_.try_emplace(member.node_id, History{now});
+    History& history =
+        histories_.try_emplace(member.node_id, History{now, member.is_suspected}).first->second;
+    if (!std::exchange(history.is_suspected, member.is_suspected) && member.is_suspected &&
+        member.role == MemberRole::kServiceCard) {
+      host_monitor_.record_failover(now);
+      backlogs_.record_failover(member, now);
+    }
   }
 }
 
 void FailureDetector::update_members(EntryBuilder& builder, TimePoint now) {
   update_histories(now);
+  timeouts_.set_common_stall(stall_monitor_.measure_common_stall(now));
   verifier_.update_evidence(now);
-  slow_card_monitor_.send_probes(now);
+  backlogs_.update_records(now);
   add_deaths(builder);
   for (auto& [node, suspicion] : find_suspicions(builder.get_members(), now)) {
     Member member = *builder.get_members().find_member(node);
@@ -125,15 +145,23 @@ Suspicions FailureDetector::find_suspicions(const MemberTable& members, TimePoin
   find_missing_heartbeats(members, now, suspicions);
   find_one_way_members(members, now, suspicions);
   verifier_.find_unanswered_probes(members, now, suspicions);
-  const auto is_slow = [&](NodeId node) { return slow_card_monitor_.was_recently_slow(node, now); };
-  verifier_.find_failed_links(members, now, is_slow, suspicions);
-  if (suspicions.empty() && members.get_members() == state_.get_members()) {
-    suspicions = select_slow_part(state_, slow_card_monitor_, verifier_, now);
-    if (suspicions.empty()) {
-      suspicions = select_slow_path_end(state_, slow_card_monitor_, now);
+  verifier_.find_failed_links(members, now, suspicions);
+  return suspicions.empty() && members.get_members() == state_.get_members() ? find_slow_part(now)
+                                                                             : suspicions;
+}
+
+Suspicions FailureDetector::find_slow_part(TimePoint now) {
+  const SlowPartSelector selector{state_, backlogs_, host_monitor_, rejoin_policy_, timeouts_, now};
+  Suspicions part = selector.select_slow_part();
+  for (const Member& member : state_.get_members()) {
+    if (!part.empty() && part.begin()->second.cause == SuspicionCause::kSlowness &&
+        is_suspected_for_slowness(member) &&
+        backlogs_.get_part(*state_.find_member(part.begin()->first)) !=
+            backlogs_.get_part(member)) {
+      rejoin_policy_.waive_backoff(member.node_id);
     }
   }
-  return suspicions;
+  return part;
 }
 
 double FailureDetector::compute_heard_fraction(const MemberTable& members, TimePoint now) const {

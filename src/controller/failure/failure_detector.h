@@ -5,8 +5,10 @@
 #include <optional>
 #include <utility>
 
+#include "controller/failure/backlog_table.h"
 #include "controller/failure/rejoin_policy.h"
 #include "controller/failure/report_verifier.h"
+#include "controller/failure/stall_monitor.h"
 
 namespace flowring {
 
@@ -20,9 +22,8 @@ class FailureDetector {
       : self_(self),
         state_(state),
         peers_(peers),
-        host_monitor_(self, state, peers, channel, timeouts_, now),
-        slow_card_monitor_(self, state, channel),
-        rejoin_policy_(state, peers, slow_card_monitor_),
+        host_monitor_(self, state, peers, channel, timeouts_),
+        rejoin_policy_(state, peers, host_monitor_),
         verifier_(self, state, peers, timeouts_, host_monitor_, channel,
                   std::move(read_process_state)),
         leadership_time_(now),
@@ -47,6 +48,7 @@ class FailureDetector {
  private:
   struct History {
     TimePoint first_seen_time;
+    bool is_suspected = false;
     /// Since this time it has not heard the leader, although most cards have.
     std::optional<TimePoint> leader_loss_time = std::nullopt;
   };
@@ -55,6 +57,7 @@ class FailureDetector {
   void update_histories(TimePoint now);
   void add_deaths(EntryBuilder& builder) const;
   Suspicions find_suspicions(const MemberTable& members, TimePoint now);
+  Suspicions find_slow_part(TimePoint now);
   /// Returns 1 if the silent cards are explained by the failure of a single host.
   double compute_heard_fraction(const MemberTable& members, TimePoint now) const;
   void find_missing_heartbeats(const MemberTable& members, TimePoint now, Suspicions& suspicions);
@@ -64,8 +67,9 @@ class FailureDetector {
   const ClusterState& state_;
   const PeerRecordTable& peers_;
   DetectionTimeouts timeouts_{state_};
-  HostIsolationMonitor host_monitor_;
-  SlowCardMonitor slow_card_monitor_;
+  HostMonitor host_monitor_;
+  StallMonitor stall_monitor_{state_};
+  BacklogTable backlogs_{state_};
   RejoinPolicy rejoin_policy_;
   ReportVerifier verifier_;
   TimePoint leadership_time_;

@@ -26,6 +26,12 @@ std::set<NodeId> list_drained_cards(const ClusterState& state) {
   return cards;
 }
 
+bool has_all_partitions_without(const ClusterState& state, const std::vector<NodeId>& nodes) {
+  MemberTable members = state.get_member_table();
+  members.remove_members(nodes);
+  return count_unreachable_partitions(state.get_assignments(), members) == 0;
+}
+
 void HostTally::add_member(const Member& member, bool is_heard) {
   Host& host = hosts_[member.address.host];
   host.member = &member;
@@ -66,7 +72,7 @@ bool HostTally::has_single_failure() const {
   failure_time += 2 * state_.get_settings().heartbeat_interval;
   return silent_sides.size() == 1 && survivor_time > failure_time &&
          (other_hosts_.side_names.size() < 2 || other_hosts_.witness_time > failure_time) &&
-         has_all_partitions_without(silent_nodes_);
+         has_all_partitions_without(state_, silent_nodes_);
 }
 
 bool HostTally::is_isolated() const {
@@ -86,7 +92,8 @@ bool HostTally::is_isolated(const Outside& outside) const {
     side_names.insert(get_side_name(*host.member, self_));
     has_other_controller |= host.has_controller;
   }
-  return side_names.size() >= 2 && has_other_controller && has_all_partitions_without(heard_nodes_);
+  return side_names.size() >= 2 && has_other_controller &&
+         has_all_partitions_without(state_, heard_nodes_);
 }
 
 bool HostTally::may_be_cut_off() const {
@@ -104,12 +111,6 @@ bool HostTally::is_cut_off() const {
                              [&](const Outside* outside) {
                                return may_be_cut_off(*outside) && outside->side_names.size() >= 2;
                              });
-}
-
-bool HostTally::has_all_partitions_without(const std::vector<NodeId>& nodes) const {
-  MemberTable members = state_.get_member_table();
-  members.remove_members(nodes);
-  return count_unreachable_partitions(state_.get_assignments(), members) == 0;
 }
 
 }  // namespace flowring

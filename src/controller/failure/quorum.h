@@ -14,6 +14,9 @@ namespace flowring {
 /// may switch them off.
 std::set<NodeId> list_drained_cards(const ClusterState& state);
 
+/// Returns whether the reachable cards other than `nodes` have a complete copy of every partition.
+bool has_all_partitions_without(const ClusterState& state, const std::vector<NodeId>& nodes);
+
 /// Counts hosts and failure domains instead of cards. A host is silent if none of its added members
 /// is heard.
 class HostTally {
@@ -62,7 +65,6 @@ class HostTally {
   }
   bool may_be_cut_off(const Outside& outside) const;
   bool is_isolated(const Outside& outside) const;
-  bool has_all_partitions_without(const std::vector<NodeId>& nodes) const;
 
   const ClusterState& state_;
   const PeerRecordTable& peers_;

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "controller/failure/slow_part.h"
-
 namespace flowring {
 namespace {
 
@@ -29,7 +27,7 @@ void RejoinPolicy::add_rejoins(EntryBuilder& builder, TimePoint now) {
     if (member.role == MemberRole::kServiceCard && !is_suspected_for_slowness(member)) {
       refuted_suspicion_version_ = std::max(refuted_suspicion_version_, history.transition_version);
     }
-    if (slow_card_monitor_.answers_late(member.node_id)) {
+    if (hosts_.is_distant(member.node_id, now)) {
       histories_[member.node_id].symptom_time = now;
     }
     // A back-off is not worth refusing every new connection.
@@ -37,8 +35,7 @@ void RejoinPolicy::add_rejoins(EntryBuilder& builder, TimePoint now) {
     // A card that is still applying the entries that it missed would grant its leases late.
     const bool is_current =
         peers_.get_record(member.node_id).missing_entry_count <= kMaxMissingEntryCount;
-    const bool is_displaced = has_later_slow_part(member, builder.get_members());
-    if (is_needed || (is_current && (is_displaced || has_backoff_elapsed(history, now)))) {
+    if (is_needed || (is_current && has_backoff_elapsed(history, now))) {
       Member rejoined_member = member;
       rejoined_member.is_suspected = false;
       rejoined_member.suspicion_cause = SuspicionCause::kUnspecified;
@@ -55,8 +52,9 @@ const RejoinPolicy::History& RejoinPolicy::track_suspicion(const Member& member,
   }
   if (member.is_suspected) {
     const Settings& settings = state_.get_settings();
-    const Duration delay =
-        is_suspected_for_slowness(member) ? settings.slow_rejoin_delay : settings.rejoin_delay;
+    history.was_slow = is_suspected_for_slowness(member);
+    history.is_backoff_waived = false;
+    const Duration delay = history.was_slow ? settings.slow_rejoin_delay : settings.rejoin_delay;
     const bool is_repeated = history.transition_time > now - kBackoffResetFactor * delay;
     history.backoff =
         is_repeated ? std::clamp(2 * history.backoff, delay, kMaxBackoffFactor * delay) : delay;
@@ -67,25 +65,16 @@ const RejoinPolicy::History& RejoinPolicy::track_suspicion(const Member& member,
   return history;
 }
 
-/// Returns whether `member` is out for slowness, and another part has since replaced it.
-bool RejoinPolicy::has_later_slow_part(const Member& member, const MemberTable& members) const {
-  const auto is_later_part = [&](const Member& other) {
-    if (!is_suspected_for_slowness(other) ||
-        (other.address.host == member.address.host && is_host_a_part(state_, other.address.host))) {
-      return false;
-    }
-    const auto history = histories_.find(other.node_id);
-    return state_.is_reachable(other.node_id) ||
-           (history != histories_.end() &&
-            history->second.transition_version > histories_.at(member.node_id).transition_version);
-  };
-  return is_suspected_for_slowness(member) &&
-         std::ranges::any_of(members.get_members(), is_later_part);
+bool RejoinPolicy::was_recently_slow(NodeId node, TimePoint now) const {
+  return histories_.contains(node) && histories_.at(node).was_slow &&
+         get_transition_time(node) >
+             now - kBackoffResetFactor * state_.get_settings().slow_rejoin_delay;
 }
 
 bool RejoinPolicy::has_backoff_elapsed(const History& history, TimePoint now) const {
   const Duration delay = state_.get_settings().rejoin_delay;
-  return history.symptom_time < now - delay && now - history.transition_time >= history.backoff;
+  return history.is_backoff_waived ||
+         (history.symptom_time < now - delay && now - history.transition_time >= history.backoff);
 }
 
 }  // namespace flowring

@@ -1,15 +1,13 @@
 #include "controller/failure/report_verifier.h"
 
 #include <algorithm>
-#include <array>
 #include <set>
 
 #include <fmt/core.h>
 
 namespace flowring {
 
-void ReportVerifier::handle_overdue_report(NodeId reporter, NodeId peer, bool is_peer_slow,
-                                           TimePoint now) {
+void ReportVerifier::handle_overdue_report(NodeId reporter, NodeId peer, TimePoint now) {
   OverdueLink& link = links_.try_emplace({reporter, peer}, OverdueLink{now}).first->second;
   if (is_stale(link, now)) {
     link = {now};
@@ -18,8 +16,7 @@ void ReportVerifier::handle_overdue_report(NodeId reporter, NodeId peer, bool is
 
   start_probe(reporter, now);
   Probe& probe = start_probe(peer, now);
-  const bool is_credible =
-      !is_peer_slow && replies_[peer].last_time < now - state_.get_settings().suspicion_timeout;
+  const bool is_credible = replies_[peer].last_time < now - state_.get_settings().suspicion_timeout;
   if (!is_credible || probe.report_time) {
     return;
   }
@@ -28,8 +25,7 @@ void ReportVerifier::handle_overdue_report(NodeId reporter, NodeId peer, bool is
   probe.has_seen_stall |= read_process_state_(*state_.find_member(peer)) != ProcessState::kUnknown;
   probe.includes_siblings = probe.send_time == now && !reports_many_hosts(reporter);
   if (probe.includes_siblings) {
-    proto::ControlMessage message;
-    message.mutable_probe();  // Any reply shows that the host is up.
+    proto::ControlMessage message = make_probe(now);
     channel_.send_message(list_probed_siblings(peer), message);
   }
 }
@@ -80,18 +76,17 @@ bool ReportVerifier::reports_many_hosts(NodeId reporter) const {
 }
 
 ReportVerifier::Probe& ReportVerifier::start_probe(NodeId node, TimePoint now) {
-  const auto [position, is_new] = probes_.try_emplace(node, Probe{last_probe_id_ + 1, now});
+  const auto [position, is_new] = probes_.try_emplace(node, Probe{now});
   if (is_new) {
-    proto::ControlMessage message;
-    message.mutable_probe()->set_id(++last_probe_id_);
+    proto::ControlMessage message = make_probe(now);
     channel_.send_message(node, message);
   }
   return position->second;
 }
 
-void ReportVerifier::handle_probe_reply(NodeId sender, std::uint64_t probe_id, TimePoint now) {
+void ReportVerifier::handle_probe_reply(NodeId sender, TimePoint send_time, TimePoint now) {
   const auto probe = probes_.find(sender);
-  if (probe == probes_.end() || probe->second.id != probe_id) {
+  if (probe == probes_.end() || send_time < probe->second.send_time) {
     return;
   }
   if (now - probe->second.send_time > timeouts_.get_response_limit()) {
@@ -102,7 +97,6 @@ void ReportVerifier::handle_probe_reply(NodeId sender, std::uint64_t probe_id, T
 }
 
 void ReportVerifier::handle_own_stall(Duration stall_duration) {
-  has_long_own_stall_ |= stall_duration > state_.get_settings().max_stall;
   if (stall_duration > timeouts_.get_response_limit() / 2) {
     for (auto& [node, probe] : probes_) {
       probe.has_seen_stall = true;
@@ -123,7 +117,6 @@ TimePoint ReportVerifier::get_next_deadline(TimePoint now) const {
 void ReportVerifier::update_evidence(TimePoint now) {
   remove_stale_evidence(now);
   update_answer_times();
-  update_stall_limit(now);
   for (auto& [node, probe] : probes_) {
     update_deadline(node, probe, now);
   }
@@ -159,79 +152,13 @@ void ReportVerifier::update_answer_times() {
   }
 }
 
-/// A card that does not run at all, as in a paused virtual machine, reports no wait for a CPU.
-bool ReportVerifier::is_starved(NodeId node, double min_wait_fraction, TimePoint now) const {
-  const TimePoint start_time = now - state_.get_settings().heartbeat_timeout;
-  const auto replies = replies_.find(node);
-  return std::ranges::any_of(peers_.get_record(node).cpu_waits,
-                             [&](const auto& wait) {
-                               return wait.first > start_time && wait.second >= min_wait_fraction;
-                             }) ||
-         (replies != replies_.end() && replies->second.last_silence_time > start_time);
-}
-
-/// A failover helps only if the cards that take over have CPU time: those outside `host`, or all if
-/// there is no other host.
-bool ReportVerifier::are_successors_starved(const std::string& host, double min_wait_fraction,
-                                            TimePoint now) const {
-  constexpr int kMaxStarvedDivisor = 4;
-  std::array<int, 2> card_counts{};
-  std::array<int, 2> starved_counts{};
-  for (const Member& card : state_.get_members()) {
-    if (card.role != MemberRole::kController && card.is_reachable() &&
-        peers_.get_record(card.node_id).last_message_time != TimePoint::min()) {
-      const std::size_t index = card.address.host == host ? 0 : 1;
-      ++card_counts[index];
-      starved_counts[index] += is_starved(card.node_id, min_wait_fraction, now) ? 1 : 0;
-    }
-  }
-  const std::size_t index = card_counts[1] == 0 ? 0 : 1;
-  return kMaxStarvedDivisor * (starved_counts[index] - 1) > card_counts[index];
-}
-
-bool ReportVerifier::shares_cpu_shortage(const Member& card, double wait_fraction,
-                                         TimePoint now) const {
-  // A card that waits less keeps most of its rate.
-  constexpr double kMinWaitFraction = 0.2;
-  // Successors that have always had this many times the card's CPU time can take its load.
-  constexpr double kMinShareFactor = 3;
-  const double min_wait_fraction =
-      std::max(kMinWaitFraction, 1 - kMinShareFactor * (1 - wait_fraction));
-  return is_starved(card.node_id, kMinWaitFraction, now) &&
-         are_successors_starved(card.address.host, min_wait_fraction, now);
-}
-
-void ReportVerifier::update_stall_limit(TimePoint now) {
-  const Settings& settings = state_.get_settings();
-  const std::string& own_host = state_.find_member(self_)->address.host;
-  bool has_other_host = false;
-  for (const Member& card : state_.get_members()) {
-    const TimePoint message_time = peers_.get_record(card.node_id).last_message_time;
-    if (card.role == MemberRole::kController || !card.is_reachable() ||
-        message_time == TimePoint::min()) {
-      continue;
-    }
-    if (message_time < now - 2 * settings.heartbeat_interval) {
-      replies_[card.node_id].last_silence_time = now;
-    }
-    has_other_host |= card.address.host != own_host;
-  }
-  // The controller sees no missed heartbeat while it lacks CPU time itself.
-  own_stall_time_ = std::exchange(has_long_own_stall_, false) ? now : own_stall_time_;
-  const bool has_own_stall = !has_other_host && own_stall_time_ > now - settings.heartbeat_timeout;
-  // Only the cards of `own_host` are known to be runnable.
-  stall_limit_ = has_own_stall || (!links_.empty() &&
-                                   are_successors_starved(own_host, /*min_wait_fraction=*/1, now))
-                     ? std::max(settings.max_stall, settings.heartbeat_timeout)
-                     : settings.max_stall;
-}
-
 void ReportVerifier::update_deadline(NodeId node, Probe& probe, TimePoint now) {
   probe.queueing_delay = std::max(probe.queueing_delay, channel_.get_queueing_delay(node));
   const TimePoint due_time =
-      timeouts_.get_probe_deadline(probe.send_time, probe.report_time, probe.queueing_delay);
+      timeouts_.get_probe_deadline(probe.send_time, probe.report_time, probe.queueing_delay) +
+      host_monitor_.get_stall_allowance(node, now);
   probe.deadline = std::max(due_time, probe.stall_end_time);
-  if (now < probe.deadline || now >= due_time + stall_limit_ || !state_.is_reachable(node)) {
+  if (now < probe.deadline || now >= due_time + get_stall_limit() || !state_.is_reachable(node)) {
     return;
   }
   const bool is_runnable =
@@ -334,7 +261,7 @@ void ReportVerifier::record_cut(const LinkSuspect& suspect, TimePoint now) {
 }
 
 void ReportVerifier::find_failed_links(const MemberTable& members, TimePoint now,
-                                       const std::function<bool(NodeId)>& is_slow,
+
                                        Suspicions& suspicions) {
   const auto is_unsuspected = [&](NodeId node) {
     return members.is_reachable(node) && !suspicions.contains(node);
@@ -343,9 +270,8 @@ void ReportVerifier::find_failed_links(const MemberTable& members, TimePoint now
   for (const auto& [nodes, link] : links_) {
     if (is_unsuspected(nodes.first) && is_unsuspected(nodes.second)) {
       // A card that is short of CPU time explains its overdue links, but only for a while.
-      const bool is_explained = now - link.first_report_time < stall_limit_ &&
-                                (has_stalled(nodes.first, now) || has_stalled(nodes.second, now) ||
-                                 is_slow(nodes.second));
+      const bool is_explained = now - link.first_report_time < get_stall_limit() &&
+                                (has_stalled(nodes.first, now) || has_stalled(nodes.second, now));
       Duration timeout =
           timeouts_.get_link_timeout(cuts_.contains(get_side_pair(nodes.first, nodes.second)));
       // An overloaded service card must not move all embedded cards' packets to a few standalone

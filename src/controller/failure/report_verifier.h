@@ -1,6 +1,5 @@
 #pragma once
 
-#include <functional>
 #include <map>
 #include <optional>
 #include <string>
@@ -8,7 +7,7 @@
 
 #include "cluster/control_channel.h"
 #include "controller/failure/detection_timeouts.h"
-#include "controller/failure/host_isolation_monitor.h"
+#include "controller/failure/host_monitor.h"
 #include "controller/failure/link_cover.h"
 #include "controller/failure/process_state.h"
 #include "controller/failure/suspicions.h"
@@ -22,7 +21,7 @@ class ReportVerifier {
  public:
   /// The references must outlive the verifier.
   ReportVerifier(NodeId self, const ClusterState& state, const PeerRecordTable& peers,
-                 const DetectionTimeouts& timeouts, const HostIsolationMonitor& host_monitor,
+                 const DetectionTimeouts& timeouts, const HostMonitor& host_monitor,
                  ControlChannel& channel, ProcessStateReader read_process_state)
       : self_(self),
         state_(state),
@@ -32,27 +31,21 @@ class ReportVerifier {
         channel_(channel),
         read_process_state_(std::move(read_process_state)) {}
 
-  /// `reporter` and `peer` must be two unsuspected members. With `is_peer_slow`,
-  /// its backlog explains the report, so its probe gets the whole `suspicion_timeout`.
-  void handle_overdue_report(NodeId reporter, NodeId peer, bool is_peer_slow, TimePoint now);
-  void handle_probe_reply(NodeId sender, std::uint64_t probe_id, TimePoint now);
+  /// `reporter` and `peer` must be two unsuspected members.
+  void handle_overdue_report(NodeId reporter, NodeId peer, TimePoint now);
+  void handle_probe_reply(NodeId sender, TimePoint send_time, TimePoint now);
   /// Extends the probes after `stall_duration`, in which the controller did not run.
   void handle_own_stall(Duration stall_duration);
 
   /// Call before the methods below.
   void update_evidence(TimePoint now);
-  /// Returns whether `card`, which has waited `wait_fraction` of the time for a CPU, lacks CPU
-  /// time, and many of the cards that would take over its load have lately had little more.
-  bool shares_cpu_shortage(const Member& card, double wait_fraction, TimePoint now) const;
   /// Returns whether a cut between the hosts of two members has lately taken cards of `peer`'s.
   bool is_behind_cut(NodeId reporter, NodeId peer) const;
   bool has_unanswered_probe(NodeId node) const { return probes_.contains(node); }
   void find_unanswered_probes(const MemberTable& members, TimePoint now,
                               Suspicions& suspicions) const;
-  /// Covers the links that `suspicions` does not explain yet. A card for which `is_slow` holds
-  /// explains its own for a while.
-  void find_failed_links(const MemberTable& members, TimePoint now,
-                         const std::function<bool(NodeId)>& is_slow, Suspicions& suspicions);
+  /// Covers the links that `suspicions` does not explain yet.
+  void find_failed_links(const MemberTable& members, TimePoint now, Suspicions& suspicions);
   /// Returns the first probe deadline after `now`.
   TimePoint get_next_deadline(TimePoint now) const;
 
@@ -60,7 +53,6 @@ class ReportVerifier {
   /// In ascending order.
   using SidePair = std::pair<std::string, std::string>;
   struct Probe {
-    std::uint64_t id = 0;
     TimePoint send_time;
     TimePoint deadline = send_time;
     /// Of the first credible report. The probe may be older, if the card was itself a reporter.
@@ -88,8 +80,6 @@ class ReportVerifier {
     TimePoint last_time = TimePoint::min();
     /// The last one that took so long that the member itself had stalled.
     TimePoint last_late_time = TimePoint::min();
-    /// When it had last missed a heartbeat.
-    TimePoint last_silence_time = TimePoint::min();
   };
 
   Probe& start_probe(NodeId node, TimePoint now);
@@ -102,10 +92,10 @@ class ReportVerifier {
   bool is_stale(const OverdueLink& link, TimePoint now) const;
   void remove_stale_evidence(TimePoint now);
   void update_answer_times();
-  bool is_starved(NodeId node, double min_wait_fraction, TimePoint now) const;
-  bool are_successors_starved(const std::string& host, double min_wait_fraction,
-                              TimePoint now) const;
-  void update_stall_limit(TimePoint now);
+  /// Returns how long a lack of CPU time can delay a suspicion.
+  Duration get_stall_limit() const {
+    return state_.get_settings().max_stall + timeouts_.get_stall_allowance();
+  }
   void update_deadline(NodeId node, Probe& probe, TimePoint now);
   void find_silent_siblings(NodeId node, const MemberTable& members, Suspicions& suspicions) const;
   bool has_stalled(NodeId node, TimePoint now);
@@ -118,18 +108,12 @@ class ReportVerifier {
   const ClusterState& state_;
   const PeerRecordTable& peers_;
   const DetectionTimeouts& timeouts_;
-  const HostIsolationMonitor& host_monitor_;
+  const HostMonitor& host_monitor_;
   ControlChannel& channel_;
   ProcessStateReader read_process_state_;
   std::map<NodeId, Replies> replies_;
   /// The unanswered probes.
   std::map<NodeId, Probe> probes_;
-  /// How long a lack of CPU time can delay a suspicion.
-  Duration stall_limit_{};
-  /// One has ended since the last update_evidence(), which then sets `own_stall_time_`.
-  bool has_long_own_stall_ = false;
-  TimePoint own_stall_time_ = TimePoint::min();
-  std::uint64_t last_probe_id_ = 0;
   /// By (reporter, peer).
   std::map<std::pair<NodeId, NodeId>, OverdueLink> links_;
   std::map<SidePair, Cut> cuts_;

@@ -1,6 +1,8 @@
 #include "controller/failure/slow_part.h"
 
 #include <algorithm>
+#include <limits>
+#include <ranges>
 
 #include <fmt/core.h>
 
@@ -9,22 +11,20 @@
 namespace flowring {
 namespace {
 
-/// Returns how many more of the unsuspected cards with `role` match than do not.
-template <typename Predicate>
-int count_majority(const ClusterState& state, MemberRole role, const Predicate& matches) {
-  int majority = 0;
-  for (const Member& member : state.get_members()) {
-    if (member.role == role && member.is_reachable()) {
-      majority += matches(member) ? 1 : -1;
-    }
-  }
-  return majority;
-}
+/// A rate is low below either fraction: of what healthy cards decide now, or of what they can. The
+/// second is needed because full client windows slow all cards to the rate of the slowest.
+constexpr double kMinPresentRateFraction = 0.9;
+constexpr double kMinPeakRateFraction = 0.7;
+constexpr double kMaxUrgentRateFraction = 0.125;
+/// A card with a backlog that is not severe is saturated only above this.
+constexpr double kMinBusyFraction = 0.9;
+/// Of `heartbeat_interval`.
+constexpr double kMinStallFactor = 1.5;
 
-Suspicion make_slowness_suspicion(const ClusterState& state, const std::string& evidence) {
-  return {SuspicionCause::kSlowness,
-          fmt::format("packets kept waiting over {} ms for it, and {}",
-                      state.get_settings().slow_delay / std::chrono::milliseconds(1), evidence)};
+double compute_median(std::vector<double> values) {
+  const auto middle = values.begin() + std::ssize(values) / 2;
+  std::nth_element(values.begin(), middle, values.end());
+  return values.empty() ? 0 : *middle;
 }
 
 bool holds_last_complete_copy(const ClusterState& state, const Suspicions& cards) {
@@ -40,129 +40,213 @@ bool holds_last_complete_copy(const ClusterState& state, const Suspicions& cards
   });
 }
 
-/// In an overloaded cluster, the clients' windows move from one card's queue to another's.
-/// The others then still have short backlogs, so the overload has ended once none has any.
-bool is_rest_overloaded(const ClusterState& state, const Suspicions& part,
-                        const SlowCardMonitor& monitor, bool is_extended, TimePoint now) {
-  constexpr int kMaxBackloggedDivisor = 4;
-  int card_count = 0;
-  int backlogged_count = 0;
-  bool have_all_kept_up = true;
-  for (const Member& card : state.get_members()) {
-    if (card.role != MemberRole::kController && card.is_reachable() &&
-        !part.contains(card.node_id)) {
-      ++card_count;
-      backlogged_count += monitor.has_recent_backlog(card.node_id, is_extended, now) ? 1 : 0;
-      have_all_kept_up = have_all_kept_up && monitor.has_kept_up(card.node_id, now);
-    }
-  }
-  return !have_all_kept_up && kMaxBackloggedDivisor * backlogged_count > card_count;
-}
-
-/// Returns none if another part stays suspected for slowness.
-Suspicions list_part(const ClusterState& state, const SlowCardMonitor& monitor,
-                     const Member& slow_card, const std::string& reason,
-                     const std::vector<NodeId>& backlogged_nodes, TimePoint now) {
-  const bool is_host = is_host_a_part(state, slow_card.address.host);
-  // The low rate of a card that is filling or draining says nothing about its host.
-  const bool implicates_host = !is_below_share(state, slow_card);
-  Suspicions part{{slow_card.node_id, make_slowness_suspicion(state, reason)}};
-  for (const Member& member : state.get_members()) {
-    if (is_host && member.address.host == slow_card.address.host) {
-      if (implicates_host && std::ranges::binary_search(backlogged_nodes, member.node_id)) {
-        part.emplace(member.node_id,
-                     make_slowness_suspicion(state, fmt::format("{} on its host is slow",
-                                                                format_member_name(slow_card))));
-      }
-    } else if (is_suspected_for_slowness(member) &&
-               !monitor.displaces_card(slow_card.node_id, member.node_id, now)) {
-      return {};
-    }
-  }
-  return part;
-}
-
-/// They then use standalone cards, which report the backlog if `node` is its cause.
-Suspicions suspect_clients(const ClusterState& state, const std::vector<NodeId>& clients,
-                           NodeId node) {
-  Suspicions suspicions;
-  for (const NodeId client : clients) {
-    if (state.is_reachable(client)) {
-      suspicions[client] = {
-          SuspicionCause::kSlowClientLink,
-          fmt::format("only clients of its host keep waiting for {}, which has idle time",
-                      format_member_name(*state.find_member(node)))};
-    }
-  }
-  return suspicions;
-}
-
 }  // namespace
 
-bool is_host_a_part(const ClusterState& state, const std::string& host) {
-  return count_majority(state, MemberRole::kServiceCard,
-                        [&](const Member& member) { return member.address.host == host; }) < 0;
+Suspicions SlowPartSelector::select_slow_part() const {
+  std::map<MemberRole, HealthyRates> healthy_rates;
+  std::map<NodeId, Slowness> cards;
+  const Member* slowest = nullptr;
+  for (const auto& [node, backlog] : backlogs.get_cards()) {
+    if (!is_current(backlog.last_report_time)) {
+      continue;
+    }
+    const Member& card = *state.find_member(node);
+    if (!healthy_rates.contains(card.role)) {
+      healthy_rates[card.role] = measure_healthy_rates(card.role);
+    }
+    const Slowness& slowness = cards[node] = measure_slowness(card, healthy_rates[card.role]);
+    if (is_slow(card, slowness) &&
+        (slowest == nullptr || slowness.lost_time > cards[slowest->node_id].lost_time)) {
+      slowest = &card;
+    }
+  }
+  if (slowest == nullptr) {
+    return select_slow_path_end();
+  }
+  const Slowness& slowness = cards[slowest->node_id];
+  if (Suspicions clients = list_clients_with_slow_link(*slowest);
+      !clients.empty() && slowness.busy_fraction < kMinBusyFraction) {
+    return clients;
+  }
+  Suspicions part{{slowest->node_id, make_suspicion(slowness.evidence)}};
+  for (const auto& [node, card] : cards) {
+    if (card.lost_time > 2 * get_slow_delay() && share_part(*slowest, *state.find_member(node))) {
+      part.emplace(node, make_suspicion(format_member_name(*slowest) + " on its host is slow"));
+    }
+  }
+  return allows_failover(part, backlogs.get_cards().at(slowest->node_id).first_report_time)
+             ? part
+             : Suspicions{};
 }
 
-Suspicions select_slow_part(const ClusterState& state, const SlowCardMonitor& monitor,
-                            const ReportVerifier& verifier, TimePoint now) {
-  const std::vector<NodeId> nodes = monitor.list_backlogged_cards(now);
-  const auto is_backlogged = [&](const Member& member) {
-    return std::ranges::binary_search(nodes, member.node_id);
+/// The backlog must be a queue at `card`, and not the latency of a card that keeps up. An interface
+/// card also reports itself while it waits for most service cards.
+bool SlowPartSelector::is_slow(const Member& card, const Slowness& slowness) const {
+  const CardBacklog& backlog = backlogs.get_cards().at(card.node_id);
+  const bool is_severe = is_current(backlog.severe_report_time);
+  const bool is_service_card = card.role == MemberRole::kServiceCard;
+  const bool is_urgent =
+      is_severe && is_service_card && slowness.rate_fraction < kMaxUrgentRateFraction;
+  // The clients of a host that was slow make the interface cards that they moved to backlogged.
+  const bool is_overload = (backlogs.is_overloaded() || backlog.shares_overload) &&
+                           !rejoins.was_recently_slow(card.node_id, now);
+  return !is_overload && slowness.lost_time >= timeouts.get_max_lost_time(is_urgent) &&
+         (slowness.busy_fraction >= kMinBusyFraction ||
+          (is_severe && (is_service_card || hosts.has_congested_link(card.node_id))));
+}
+
+SlowPartSelector::HealthyRates SlowPartSelector::measure_healthy_rates(MemberRole role) const {
+  std::vector<double> present_rates;
+  std::vector<double> peak_rates;
+  std::vector<double> max_rates;
+  int card_count = 0;
+  for (const auto& [node, card] : backlogs.get_cards()) {
+    card_count += state.find_member(node)->role == role ? 1 : 0;
+    if (state.find_member(node)->role == role && !card.samples.empty() &&
+        !is_current(card.last_report_time)) {
+      const RateSample& sample = card.samples.back();
+      present_rates.push_back(sample.rate);
+      peak_rates.push_back(card.peak_rate);
+      max_rates.push_back(sample.rate > 0 && sample.busy_fraction > 0
+                              ? sample.rate / sample.busy_fraction
+                              : std::numeric_limits<double>::infinity());
+    }
+  }
+  return {compute_median(present_rates), compute_median(peak_rates), compute_median(max_rates),
+          card_count};
+}
+
+SlowPartSelector::Slowness SlowPartSelector::measure_slowness(const Member& card,
+                                                              const HealthyRates& healthy) const {
+  if (hosts.is_distant(card.node_id, now) && backlogs.is_host_a_part(card)) {
+    return {Duration::max(), /*rate_fraction=*/0, /*busy_fraction=*/1,
+            "its host has a longer round trip than the others"};
+  }
+  const CardBacklog& backlog = backlogs.get_cards().at(card.node_id);
+  // A rate that cards have reached, or a saturated network would make one look slow. The others
+  // must also still have the time for it, or a change to costlier packets would.
+  const double healthy_rate =
+      std::min(std::max(backlog.peak_rate, healthy.peak_rate), healthy.max_rate);
+  const double present_rate = is_current(backlog.severe_report_time) ? healthy.present_rate : 0;
+  // The failover must gain more than it costs, which is one healthy card.
+  const double low_rate =
+      kMinPeakRateFraction * healthy_rate * (healthy.card_count - 1) / healthy.card_count;
+  const TimePoint start_time =
+      std::max(backlog.start_time - get_slow_delay(), backlog.lease_end_time);
+  double seconds = 0;
+  double packet_count = 0;
+  double busy_seconds = 0;
+  for (const RateSample& sample : std::views::reverse(backlog.samples)) {
+    // Heartbeats can arrive in a burst, so the card's own clock dates the earlier ones.
+    const double overlap = std::min(
+        sample.seconds, to_seconds(backlog.samples.back().end_time - start_time) - seconds);
+    // A late heartbeat shows a stall, after which the card may have its speed back.
+    if (overlap <= 0 || sample.rate >= std::max(present_rate, low_rate) ||
+        sample.seconds > kMinStallFactor * to_seconds(state.get_settings().heartbeat_interval)) {
+      break;
+    }
+    seconds += overlap;
+    packet_count += overlap * sample.rate;
+    busy_seconds += overlap * sample.busy_fraction;
+  }
+  if (packet_count >= seconds * std::max(kMinPresentRateFraction * present_rate, low_rate)) {
+    return {};
+  }
+  const double expected_rate = packet_count < seconds * low_rate ? healthy_rate : present_rate;
+  return {std::chrono::round<Duration>(
+              std::chrono::duration<double>(seconds - packet_count / expected_rate)),
+          packet_count / seconds / healthy_rate, busy_seconds / seconds,
+          fmt::format("in {:.0f} ms it decided {:.0f}% of the packets that a healthy card does "
+                      "(it was {:.0f}% busy; the others now decide {:.0f}%)",
+                      1000 * seconds, 100 * packet_count / seconds / healthy_rate,
+                      100 * busy_seconds / seconds, 100 * healthy.present_rate / healthy_rate)};
+}
+
+/// Those clients then use standalone cards, which report the backlog if `card` is its cause.
+Suspicions SlowPartSelector::list_clients_with_slow_link(const Member& card) const {
+  const CardBacklog& backlog = backlogs.get_cards().at(card.node_id);
+  Suspicions clients;
+  std::set<std::string_view> client_hosts;
+  for (const auto& [node, reports] : backlog.reports) {
+    if (reports.last_time < backlog.start_time) {
+      continue;
+    }
+    const Member& reporter = *state.find_member(node);
+    client_hosts.insert(reporter.address.host);
+    if (!reporter.is_embedded() || client_hosts.size() > 1) {
+      return {};
+    }
+    clients[node] = {
+        SuspicionCause::kSlowClientLink,
+        fmt::format("only clients of its host keep waiting for {}, which has idle time",
+                    format_member_name(card))};
+  }
+  return clients;
+}
+
+/// Only writes wait for such a path, so its cards keep their rates. A slow card, a slow host or an
+/// overload delays writes on several paths.
+Suspicions SlowPartSelector::select_slow_path_end() const {
+  constexpr int kMinSevereFactor = 3;
+  std::set<std::string_view> end_hosts;
+  const Member* owner = nullptr;
+  const Member* replica = nullptr;
+  for (const auto& [node, card] : backlogs.get_cards()) {
+    for (const auto& [reporter, reports] : card.reports) {
+      if (state.find_member(reporter)->role != MemberRole::kServiceCard) {
+        continue;
+      }
+      end_hosts.insert(
+          {state.find_member(node)->address.host, state.find_member(reporter)->address.host});
+      if (is_current(reports.last_time) && !is_current(card.last_report_time) &&
+          reports.severe_time.value_or(now) <= now - kMinSevereFactor * get_slow_delay()) {
+        owner = state.find_member(reporter);
+        replica = state.find_member(node);
+      }
+    }
+  }
+  const auto is_apart = [&](const Member& card) {
+    return card.role == MemberRole::kServiceCard && card.is_available() &&
+           !end_hosts.contains(card.address.host);
   };
-  if (nodes.empty() || count_majority(state, MemberRole::kServiceCard, is_backlogged) >= 0) {
+  if (owner == nullptr || owner->address.host == replica->address.host || end_hosts.size() != 2 ||
+      std::ranges::none_of(state.get_members(), is_apart)) {
     return {};
   }
-  for (const NodeId node : nodes) {
-    const std::string slowness = monitor.find_slowness(node, now);
-    if (slowness.empty() ||
-        (verifier.shares_cpu_shortage(*state.find_member(node),
-                                      monitor.measure_cpu_wait_fraction(node), now) &&
-         !monitor.answers_late_with_cpu(node))) {
-      continue;
-    }
-    if (const auto clients = monitor.list_clients_with_slow_link(node, now); !clients.empty()) {
-      if (Suspicions part = suspect_clients(state, clients, node); !part.empty()) {
-        return part;
+  for (const auto& [end, peer] : {std::pair(replica, owner), {owner, replica}}) {
+    Suspicions part;
+    for (const Member& card : state.get_members()) {
+      if (card.role == MemberRole::kServiceCard && card.is_reachable() && share_part(*end, card)) {
+        part[card.node_id] = make_suspicion("writes wait only on the path between its host and " +
+                                            peer->address.host);
       }
-      continue;
     }
-    Suspicions part = list_part(state, monitor, *state.find_member(node), slowness, nodes, now);
-    // The clients of a host that was slow make the interface cards that they moved to backlogged.
-    const bool is_overload =
-        !monitor.was_recently_slow(node, now) &&
-        (is_rest_overloaded(state, part, monitor, /*is_extended=*/!monitor.has_longer_path(node),
-                            now) ||
-         count_majority(state, MemberRole::kInterfaceCard, is_backlogged) > 0);
-    if (!part.empty() && !is_overload && !holds_last_complete_copy(state, part)) {
+    if (backlogs.is_host_a_part(*end) && allows_failover(part, TimePoint::min())) {
       return part;
     }
   }
   return {};
 }
 
-Suspicions select_slow_path_end(const ClusterState& state, const SlowCardMonitor& monitor,
-                                TimePoint now) {
-  const std::optional<SlowPathMonitor::Path> path = monitor.find_slow_path(now);
-  if (!path) {
-    return {};
-  }
-  for (const auto& [peer_host, host] : {*path, {path->second, path->first}}) {
-    Suspicions part;
-    bool is_allowed = is_host_a_part(state, host);
-    for (const Member& card : state.get_members()) {
-      if (card.address.host != host) {
-        is_allowed = is_allowed && !is_suspected_for_slowness(card);
-      } else if (card.role == MemberRole::kServiceCard && card.is_reachable()) {
-        part[card.node_id] = make_slowness_suspicion(
-            state, fmt::format("writes wait only on the path between its host and {}", peer_host));
-      }
-    }
-    if (is_allowed && !holds_last_complete_copy(state, part)) {
-      return part;
-    }
-  }
-  return {};
+/// A part that is out has no load and may have recovered, so `part` replaces it. Two parts that are
+/// slow together must not alternate, because each failover adds a repair.
+bool SlowPartSelector::allows_failover(const Suspicions& part, TimePoint first_report_time) const {
+  const Member& card = *state.find_member(part.begin()->first);
+  const auto stays_out = [&](const Member& other) {
+    return is_suspected_for_slowness(other) && !share_part(card, other) &&
+           (hosts.is_distant(other.node_id, now) || rejoins.was_recently_slow(card.node_id, now) ||
+            first_report_time <= rejoins.get_transition_time(other.node_id));
+  };
+  return (card.role != MemberRole::kServiceCard ||
+          count_reachable_service_cards(state.get_members()) > 2) &&
+         std::ranges::none_of(state.get_members(), stays_out) &&
+         !holds_last_complete_copy(state, part);
+}
+
+Suspicion SlowPartSelector::make_suspicion(const std::string& evidence) const {
+  return {SuspicionCause::kSlowness,
+          fmt::format("packets kept waiting over {} ms for it, and {}",
+                      get_slow_delay() / std::chrono::milliseconds(1), evidence)};
 }
 
 }  // namespace flowring

@@ -1,24 +1,60 @@
 #pragma once
 
-#include "controller/failure/report_verifier.h"
-#include "controller/failure/slow_card_monitor.h"
-#include "controller/failure/suspicions.h"
+#include <set>
+
+#include "controller/failure/backlog_table.h"
+#include "controller/failure/host_monitor.h"
+#include "controller/failure/rejoin_policy.h"
 
 namespace flowring {
 
-/// A **part** is a host with under half of the service cards, or else a single card.
-bool is_host_a_part(const ClusterState& state, const std::string& host);
-
-/// Returns the cards to fail over for slowness: one slow card and the backlogged cards of its part.
+/// Selects the cards to fail over for slowness. It lives for one decision at `now`.
 ///
-/// Returns none if the whole cluster is backlogged or lacks CPU time, if another part stays
-/// suspected for slowness, or if a partition would be left without a complete copy.
-Suspicions select_slow_part(const ClusterState& state, const SlowCardMonitor& monitor,
-                            const ReportVerifier& verifier, TimePoint now);
+/// A card is **backlogged** while packets or writes wait `slow_delay` for it. It is **slow** if its
+/// host is distant, or if it is saturated and has fallen get_max_lost_time() behind healthy cards.
+/// At most one part is out for slowness. See journal/detector-redesign.md.
+struct SlowPartSelector {
+  /// Returns the backlogged cards of the part with the slowest card, or one end of the only path on
+  /// which writes wait, or the embedded cards whose own link is slow.
+  Suspicions select_slow_part() const;
 
-/// Returns the service cards of one end of a path that is too narrow for their writes, unless
-/// another part is suspected for slowness or they hold a last complete copy.
-Suspicions select_slow_path_end(const ClusterState& state, const SlowCardMonitor& monitor,
-                                TimePoint now);
+  const ClusterState& state;
+  const BacklogTable& backlogs;
+  const HostMonitor& hosts;
+  const RejoinPolicy& rejoins;
+  const DetectionTimeouts& timeouts;
+  TimePoint now;
+
+ private:
+  /// The medians over the cards of one role that have no backlog.
+  struct HealthyRates {
+    double present_rate = 0;
+    double peak_rate = 0;
+    /// What they would decide without idle time.
+    double max_rate = 0;
+    /// Includes the backlogged cards.
+    int card_count = 0;
+  };
+  struct Slowness {
+    Duration lost_time{};
+    /// Of the rate of a healthy card.
+    double rate_fraction = 0;
+    double busy_fraction = 0;
+    std::string evidence = {};
+  };
+
+  Duration get_slow_delay() const { return state.get_settings().slow_delay; }
+  bool share_part(const Member& first, const Member& second) const {
+    return backlogs.get_part(first) == backlogs.get_part(second);
+  }
+  bool is_current(TimePoint report_time) const { return report_time > now - get_slow_delay(); }
+  bool is_slow(const Member& card, const Slowness& slowness) const;
+  HealthyRates measure_healthy_rates(MemberRole role) const;
+  Slowness measure_slowness(const Member& card, const HealthyRates& healthy) const;
+  Suspicions list_clients_with_slow_link(const Member& card) const;
+  Suspicions select_slow_path_end() const;
+  bool allows_failover(const Suspicions& part, TimePoint first_report_time) const;
+  Suspicion make_suspicion(const std::string& evidence) const;
+};
 
 }  // namespace flowring

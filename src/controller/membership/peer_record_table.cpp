@@ -89,15 +89,6 @@ void PeerRecordTable::record_heartbeat(NodeId sender, const proto::Heartbeat& he
   CardStatistics statistics = decode_statistics(heartbeat.statistics());
   if (record.heartbeat_version != 0) {
     copied_record_count_ += statistics.copied_record_count - record.statistics.copied_record_count;
-    const Settings& settings = state_.get_settings();
-    std::erase_if(record.cpu_waits, [&](const auto& wait) {
-      return wait.first <= record.last_message_time - settings.heartbeat_timeout;
-    });
-    if (const double seconds = statistics.cpu_wait_seconds - record.statistics.cpu_wait_seconds;
-        seconds > 0) {
-      record.cpu_waits.emplace_back(record.last_message_time,
-                                    seconds / to_seconds(settings.heartbeat_interval));
-    }
   }
   record.statistics = std::move(statistics);
   record.last_heartbeat_time = record.last_message_time;

@@ -33,8 +33,6 @@ struct PeerRecord {
   bool is_restart = false;
   SettingValues min_start_settings;
   CardStatistics statistics;
-  /// The recent ones that showed a wait for a CPU, and that wait in heartbeat intervals.
-  std::vector<std::pair<TimePoint, double>> cpu_waits;
 
   /// A service card would get partitions that it cannot serve until it has fetched `policy_sets`.
   bool is_ready_to_join(const StoredSets& policy_sets, RingVersion policy_version = 0) const {

@@ -64,7 +64,24 @@ TEST_F(CpuContentionTest, cards_that_get_a_fifth_of_a_cpu_are_not_suspected) {
     environment_.run_for(kDuration);
     return get_suspected_ids().empty();
   });
-  EXPECT_KNOWN_ISSUE(EXPECT_TRUE(has_no_suspicion));
+  EXPECT_TRUE(has_no_suspicion);
+}
+
+TEST_F(CpuContentionTest, host_that_crashes_while_all_cards_stall_is_failed_over_in_time) {
+  Cluster& cluster = start_load(LoadedCluster::make_config(3), 0.01);
+  for (Process* member : cluster.list_live_members()) {
+    repeat_stalls(*member, 100ms);
+  }
+  environment_.run_for(2s);
+  const std::string host = cluster.get_member(2).address.host;
+  for (Process* member : cluster.list_live_members()) {
+    if (member->address.host == host) {
+      member->crash_process(/*is_observed=*/false);
+    }
+  }
+  EXPECT_LE(wait_for_suspicion(2), 750ms);
+  environment_.run_for(2s);
+  check_suspected_host(host);
 }
 
 // See journal/bug-flood-on-congested-links-and-busy-cpus.md.

@@ -1,6 +1,7 @@
 // The loss of a rack or site under load. See journal/failure-domains.md.
 
 #include "controller/placement/assignment_summary.h"
+#include "simulation/runtime/uneven_cut.h"
 #include "simulation/scenarios/loaded_scenario.h"
 
 namespace flowring::simulation {
@@ -109,6 +110,21 @@ class DomainScenario : public LoadedScenario {
 
   std::uint64_t seed_ = GTEST_FLAG_GET(random_seed) * 10'000;
 };
+
+using LargeDomainTest = DomainScenario;
+
+// See journal/bug-cut-off-leader-suspects-two-healthy-cards.md.
+TEST_F(LargeDomainTest, leader_that_cannot_send_suspects_no_card_of_a_domain_with_both_copies) {
+  for (const Duration length : {250ms, 400ms, 600ms}) {
+    Cluster& cluster = start_cluster({"large_domain", 2, 3, 6, 1});
+    ASSERT_GT(count_unseparated(Separation::kOtherDomain), 0);
+    const std::string host = cluster.get_member(kFirstControllerId).address.host;
+    start_uneven_cut(cluster, host, {UnevenCut::Direction::kOutbound, length, 70ms, 150ms});
+    environment_.run_for(2s);
+    check_suspected_host(host);
+    EXPECT_EQ(take_report().failed_saved_packet_count, 0);
+  }
+}
 
 class DomainFailureTest : public DomainScenario, public testing::WithParamInterface<Layout> {
  protected:

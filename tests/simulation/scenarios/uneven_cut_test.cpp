@@ -126,6 +126,25 @@ TEST_F(HostCrashTest, packets_that_wait_for_two_crashed_hosts_fail_over_no_other
   }
 }
 
+// See journal/bug-survivor-of-a-failover-is-suspected.md.
+TEST_F(HostCrashTest, survivor_that_is_slow_to_apply_the_failover_is_not_suspected) {
+  for (const std::uint32_t host_count : {3, 3, 6, 6}) {
+    Cluster& cluster = start_cluster(host_count, 1, 2000);
+    const std::vector<MemberProcess*> cards = cluster.list_live_members(MemberRole::kServiceCard);
+    Process* survivor = *std::ranges::find(cards, get_host_name(2),
+                                           [](const Process* card) { return card->address.host; });
+    cluster.store.add_observer([this, survivor](const StateChange&) mutable {
+      if (survivor != nullptr && !get_suspected_ids().empty()) {
+        std::exchange(survivor, nullptr)->stall_process(500ms);
+      }
+    });
+    measure_failover_time(1);
+    environment_.run_for(2s);
+    check_suspected_host(get_host_name(1));
+    EXPECT_EQ(take_report(get_host_name(1)).failed_saved_packet_count, 0);
+  }
+}
+
 TEST_F(HostCrashTest, crash_just_after_a_cut_of_the_leader_is_failed_over_at_the_probe_deadline) {
   for (const std::uint32_t host_count : {3, 3, 6, 6}) {
     Cluster& cluster = start_cluster(host_count, 1, 2000);

@@ -1,0 +1,54 @@
+# A smaller failure detector
+
+Supersedes the rules of [slow-parts.md](slow-parts.md), and the CPU rules of [bug-cpu-wait-counts-as-slowness.md](bug-cpu-wait-counts-as-slowness.md) and
+[bug-starved-cards-are-suspected.md](bug-starved-cards-are-suspected.md). [detector-ablation.md](detector-ablation.md) has what each old exception prevented.
+
+## Problem
+
+The detector had grown by one exception per bug. Slowness alone had five rules, about 25 exceptions and 13 timestamps per card. Nobody could say when a card would go,
+and healthy cards still went on busy CPUs and under overload.
+
+## Design
+
+| Concept | Replaces |
+|---|---|
+| **Stall allowance.** Each heartbeat says how late its sender's timer ran. Four times the delay that over a quarter of the members have had is added to the probe deadline of remote cards, to `max_stall`, and to both limits for slowness | Run queue waits per heartbeat, missed heartbeats, the successors' share of a CPU, the controller's long stall, and late replies without CPU waits. None of those covered a card of another host |
+| **Lost time.** A saturated card is slow when its heartbeats show it 300 ms behind healthy cards, or 150 ms if it has nearly stopped. A late heartbeat restarts the count | Three rules for the rate, the load probes, and longer measurements for a sole interface card, starting cards, a saturated peer and a recent failover |
+| **Distance is a property of hosts.** The probes that find brief cuts carry their send time | Reference cards, response time medians, the distant reporter, and the rule for an unanswered load probe |
+| **Overload is one state of the cluster,** with a start and an end condition | An extension time per card, two majority tests and the check that all have kept up |
+
+The sender measures the delay, because a cut also makes heartbeats arrive late, and a crash just after a cut must not wait. A card that is silent now has reported nothing, so two
+crashed hosts of five raise no allowance. The allowance ends at half of `heartbeat_timeout_ms`: a report, a probe, 500 ms and a lease take 808 ms, against `max_hold_ms=1000`.
+
+## What was tried
+
+| Variant | Result |
+|---|---|
+| One limit of 300 ms, stalls included | A stall of 819 ms counted as slowness. A capped host went after 525 ms |
+| 250 ms, with each sample capped at one interval | A host that stalls for 200 ms in 350 displaced a capped one, which then returned |
+| 250 ms, and a late heartbeat ends the measurement | A capped host beside a stalling one failed 2 packets, and a slowdown of 450 ms cost a host its only interface card |
+| 150 ms for every severe backlog | As fast as the old design, but slowdowns of 350 and 400 ms were failed over, as without their old exceptions |
+| **150 ms below an eighth of the healthy rate, else 300 ms** | Chosen |
+| Owners' reports count for any replica | A narrow path made a card with a normal rate slow. They count only for a replica with few packets, as before |
+| At most 30 ms of queueing is deducted from a round trip, as before | Without a reference card, a flood made a host distant, and 320 packets failed. The whole queueing delay is deducted |
+| A missed round is judged by the card that was probed | With 100 ms of delay the probed card changes before its reply. The host seemed cut off, and stayed for 1.6 s |
+| A sample is dated by its arrival | Heartbeats that a cut had queued all counted as recent |
+| Overload is judged per candidate, and forgotten after a second | The windows of an overloaded network gathered at one card, which went after 3 s in 1 of 3 seeds |
+
+## Overload of the interface cards
+
+One host with 3 service cards on one CPU and 2 interface cards was offered twice its peak. Both interface cards have a backlog at first. Then one falls to 8 to 33% of its rate while it is
+100% busy, and stays there for seconds, while the other keeps up. `perf` shows `PacketRouter::expire_packet` first: once its queue is `max_hold_ms` deep, it spends its time on timeouts.
+So that card really is slow, but its failover only moves the overload to the other one.
+
+A guard that remembered the overload for one second still had a failover in 3 of 3 runs. Now an interface card is spared until the queue that it shared with the others has ended. The cost:
+one that becomes slow during such an overload stays, and `status` names it. The collapse itself is not fixed.
+
+A card must also be below 70% of what its failover leaves per card, which is 35% of the healthy rate with two cards and 64% with twelve.
+
+## Cost
+
+A service card at a quarter of its speed goes after 500 ms, not 310, and its worst delay is 648 ms, not 446. The survivors then need longer for the backlog. No saved packet fails.
+A card that crashes while the others stall, or within a second of another host's failover, goes up to 500 ms later. A heartbeat has one more field, and the packet path is unchanged.
+
+`experiments/old_detector/` has the files that were replaced.
