@@ -32,6 +32,21 @@ template <typename Frame>
   return {bytes.get_suffix(header.length), header.ether_type, frame.zone, checksum_mode};
 }
 
+/// Returns a mask of the elements of `values` that equal `value`.
+inline std::uint64_t find_equal_values(const std::array<std::uint16_t, kMaxBurstFrameCount>& values,
+                                       std::uint16_t value) {
+  const auto compare_values = [&](std::size_t index) {
+    return _mm_cmpeq_epi16(_mm_loadu_si128(reinterpret_cast<const __m128i_u*>(&values[index])),
+                           _mm_set1_epi16(static_cast<short>(value)));
+  };
+  std::uint64_t mask = 0;
+  for (std::size_t index = 0; index < values.size(); index += 16) {
+    const __m128i bytes = _mm_packs_epi16(compare_values(index), compare_values(index + 8));
+    mask |= static_cast<std::uint64_t>(_mm_movemask_epi8(bytes)) << index;
+  }
+  return mask;
+}
+
 /// The part of parse_burst() for the frames of `frame_mask`, which have one address family.
 template <typename Address, typename PlainHandler, typename OtherHandler>
 [[gnu::always_inline]] inline void parse_address_family(const LinkPayload* payloads,
@@ -77,14 +92,14 @@ template <typename Frame, typename PayloadFinder, typename PlainHandler, typenam
     Payloads() {}  // NOLINT(modernize-use-equals-default)
     std::array<LinkPayload, kMaxBurstFrameCount> values;
   } payloads;
-  std::uint64_t ipv4_mask = 0;
-  std::uint64_t ipv6_mask = 0;
+  std::array<std::uint16_t, kMaxBurstFrameCount> ether_types{};
   for (std::size_t index = 0; index < frames.size(); ++index) {
-    const std::uint16_t ether_type =
-        (payloads.values[index] = find_payload(frames[index])).ether_type;
-    ipv4_mask |= static_cast<std::uint64_t>(ether_type == kIpv4EtherType) << index;
-    ipv6_mask |= static_cast<std::uint64_t>(ether_type == kIpv6EtherType) << index;
+    LinkPayload payload = find_payload(frames[index]);
+    payloads.values[index] = payload;
+    ether_types[index] = payload.ether_type;
   }
+  const std::uint64_t ipv4_mask = find_equal_values(ether_types, kIpv4EtherType);
+  const std::uint64_t ipv6_mask = find_equal_values(ether_types, kIpv6EtherType);
   for (std::uint64_t mask = _bzhi_u64(~(ipv4_mask | ipv6_mask), frames.size()); mask != 0;
        mask &= mask - 1) {
     handle_other_frame(std::countr_zero(mask));

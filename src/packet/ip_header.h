@@ -36,8 +36,12 @@ struct IpHeader {
 template <typename Address>
 IpHeader<Address> read_ip_header(PacketView packet);
 
+/// As read_ip_header(), but reads no extension header.
+template <typename Address>
+IpHeader<Address> read_base_header(PacketView packet);
+
 template <>
-inline IpHeader<Ipv4Address> read_ip_header(PacketView packet) {
+inline IpHeader<Ipv4Address> read_base_header(PacketView packet) {
   constexpr std::uint16_t kMoreFragmentsFlag = 0x2000;
   IpHeader<Ipv4Address> header;
   header.header_length = std::size_t{4} * (packet.read_uint8(0) & 0xFU);
@@ -57,6 +61,11 @@ inline IpHeader<Ipv4Address> read_ip_header(PacketView packet) {
   return header;
 }
 
+template <>
+inline IpHeader<Ipv4Address> read_ip_header(PacketView packet) {
+  return read_base_header<Ipv4Address>(packet);
+}
+
 /// Returns the length of the extension header `extension`, or 0 if `protocol` is not one.
 inline std::size_t get_extension_length(std::uint8_t protocol, PacketView extension) {
   switch (protocol) {
@@ -74,8 +83,7 @@ inline std::size_t get_extension_length(std::uint8_t protocol, PacketView extens
 }
 
 template <>
-inline IpHeader<Ipv6Address> read_ip_header(PacketView packet) {
-  constexpr std::uint16_t kFragmentOffsetMask = 0xFFF8;
+inline IpHeader<Ipv6Address> read_base_header(PacketView packet) {
   IpHeader<Ipv6Address> header;
   header.header_length = IpHeader<Ipv6Address>::kFixedLength;
   header.protocol = packet.read_uint8(6);
@@ -87,7 +95,13 @@ inline IpHeader<Ipv6Address> read_ip_header(PacketView packet) {
   header.hop_limit = packet.read_uint8(7);
   header.source_address = packet.read_raw<Ipv6Address>(8);
   header.destination_address = packet.read_raw<Ipv6Address>(24);
+  return header;
+}
 
+template <>
+inline IpHeader<Ipv6Address> read_ip_header(PacketView packet) {
+  constexpr std::uint16_t kFragmentOffsetMask = 0xFFF8;
+  auto header = read_base_header<Ipv6Address>(packet);
   while (header.fragment_offset == 0 && header.header_length <= packet.get_captured_length()) {
     PacketView extension = packet.get_suffix(header.header_length);
     const std::size_t extension_length = get_extension_length(header.protocol, extension);

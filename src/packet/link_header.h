@@ -77,6 +77,13 @@ inline std::optional<LinkHeader> read_link_header(std::uint32_t link_type, Packe
 
 /// The result includes the VLAN tags. Its `ether_type` is 0 if `link_type` is unsupported.
 inline LinkHeader find_link_header(std::uint32_t link_type, PacketView frame) {
+  // With a constant `link_type`, the two common cases need neither a switch nor variable offsets.
+  if (link_type == 1) [[likely]] {
+    return skip_vlan_tags(*read_link_header(1, frame), frame);
+  }
+  if (link_type == 101) {
+    return *read_link_header(101, frame);
+  }
   return skip_vlan_tags(read_link_header(link_type, frame).value_or(LinkHeader{}), frame);
 }
 

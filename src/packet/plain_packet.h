@@ -25,8 +25,8 @@ Descriptor<Address> make_descriptor(const IpHeader<Address>& header, TransportHe
 /// The parser's common path, inline for callers that parse a batch into an array of descriptors.
 /// `packet` starts at its IP header. If it is unfragmented TCP or UDP, without IP options or
 /// extension headers, and has valid lengths and checksums, writes the one descriptor that decides
-/// it. Otherwise returns false, and only parse_packet() can tell the result. `segment_ends` may be
-/// nullptr. Its structs are not const, so GCC splits them into registers.
+/// it. Otherwise returns false with any `descriptor`, and only parse_packet() can tell the result.
+/// `segment_ends` may be nullptr. Its structs are not const, so GCC splits them into registers.
 template <typename Address>
 [[gnu::always_inline]] inline bool parse_plain_packet(PacketView packet, std::uint16_t zone,
                                                       ChecksumMode checksum_mode,
@@ -35,7 +35,7 @@ template <typename Address>
   constexpr std::size_t kIpLength = IpHeader<Address>::kFixedLength;
   constexpr std::size_t kUdpLength = 8;
   constexpr std::size_t kTcpLength = 20;
-  // After these tests, the compiler removes the bounds checks and the loop over extension headers.
+  // After these tests, the compiler removes the bounds checks.
   if (packet.get_captured_length() < kIpLength + kUdpLength) [[unlikely]] {
     return false;
   }
@@ -44,7 +44,7 @@ template <typename Address>
       (protocol != ip_protocol::kTcp && protocol != ip_protocol::kUdp)) [[unlikely]] {
     return false;
   }
-  auto header = read_ip_header<Address>(packet);
+  auto header = read_base_header<Address>(packet);
   if (header.total_length < kIpLength + kUdpLength || header.total_length > packet.get_length() ||
       header.has_zero_length_field || header.fragment_offset != 0 || header.has_more_fragments ||
       header.hop_limit <= 1 ||
@@ -54,25 +54,30 @@ template <typename Address>
   }
 
   packet = packet.get_prefix(header.total_length);
-  TransportSegment segment = {packet.get_suffix(kIpLength), protocol, kIsIpv6<Address>};
-  const bool is_tcp = protocol == ip_protocol::kTcp;
-  if (segment.bytes.get_captured_length() < (is_tcp ? kTcpLength : kUdpLength)) [[unlikely]] {
-    return false;
-  }
-  TransportHeader transport = is_tcp ? parse_tcp_header(segment) : parse_udp_header(segment);
-  // The addresses of the pseudo-header directly precede the segment.
-  if (needs_checksum(checksum_mode, protocol, transport.kind) && !omits_checksum(segment) &&
-      (sum_words(packet.get_suffix(kIpLength - 2 * sizeof(Address))) +
-       ((protocol + segment.bytes.get_length()) << 8U)) %
-              kChecksumModulus !=
-          0) [[unlikely]] {
-    return false;
-  }
-  descriptor = make_descriptor(header, transport, zone);
-  if (is_tcp && segment_ends != nullptr) {
-    segment_ends->apply_segment(segment.bytes, descriptor);
-  }
-  return true;
+  // Each protocol has its own copy of the rest, in which few values stay in registers.
+  const auto parse_segment = [&](std::uint8_t known_protocol) __attribute__((always_inline)) {
+    const bool is_tcp = known_protocol == ip_protocol::kTcp;
+    TransportSegment segment = {packet.get_suffix(kIpLength), known_protocol, kIsIpv6<Address>};
+    header.protocol = known_protocol;
+    descriptor = make_descriptor(
+        header, is_tcp ? parse_tcp_header(segment) : parse_udp_header(segment), zone);
+    // The addresses of the pseudo-header directly precede the segment.
+    if (needs_checksum(checksum_mode, known_protocol, descriptor.kind) &&
+        !omits_checksum(segment) &&
+        (sum_words(packet.get_suffix(kIpLength - 2 * sizeof(Address))) +
+         ((known_protocol + segment.bytes.get_length()) << 8U)) %
+                kChecksumModulus !=
+            0) [[unlikely]] {
+      return false;
+    }
+    if (is_tcp && segment_ends != nullptr) {
+      segment_ends->apply_segment(segment.bytes, descriptor);
+    }
+    return true;
+  };
+  return protocol == ip_protocol::kUdp ? parse_segment(ip_protocol::kUdp)
+                                       : packet.get_captured_length() >= kIpLength + kTcpLength &&
+                                             parse_segment(ip_protocol::kTcp);
 }
 
 }  // namespace flowring
