@@ -9,6 +9,8 @@
 
 #include <fmt/format.h>
 
+#include "inspect/ipv6_text.h"
+
 namespace flowring {
 namespace {
 
@@ -19,6 +21,13 @@ const NamedValue* find_named_value(std::span<const NamedValue> names, std::strin
            ::strncasecmp(named.name.data(), text.data(), text.size()) == 0;
   });
   return found == names.end() ? nullptr : &*found;
+}
+
+bool parse_dotted_address(std::string_view text, std::uint8_t ip_version, Ipv6Address& address) {
+  std::array<char, INET6_ADDRSTRLEN> terminated_text{};
+  return text.copy(terminated_text.data(), terminated_text.size() - 1) == text.size() &&
+         ::inet_pton(ip_version == 6 ? AF_INET6 : AF_INET, terminated_text.data(),
+                     address.data()) == 1;
 }
 
 }  // namespace
@@ -35,11 +44,7 @@ void Argument::throw_error(std::string_view requirement) const {
 
 std::vector<Argument> Argument::split_text(char separator) const {
   std::vector<Argument> arguments;
-  for (std::size_t begin = 0; begin <= text.size();) {
-    const std::size_t end = std::min(text.find(separator, begin), text.size());
-    arguments.push_back({name, text.substr(begin, end - begin)});
-    begin = end + 1;
-  }
+  visit_parts(separator, [&](const Argument& part) { arguments.push_back(part); });
   return arguments;
 }
 
@@ -89,11 +94,10 @@ std::uint8_t Argument::parse_protocol() const {
 }
 
 Ipv6Address Argument::parse_address() const {
-  std::array<char, INET6_ADDRSTRLEN> terminated_text{};
-  const bool fits = text.copy(terminated_text.data(), terminated_text.size() - 1) == text.size();
   Ipv6Address address{};
-  check_condition(fits && ::inet_pton(get_ip_version() == 6 ? AF_INET6 : AF_INET,
-                                      terminated_text.data(), address.data()) == 1,
+  check_condition(text.find('.') == std::string_view::npos
+                      ? parse_ipv6_groups(text, address)
+                      : parse_dotted_address(text, get_ip_version(), address),
                   "must be an IPv4 or IPv6 address");
   return address;
 }

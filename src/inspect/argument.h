@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <span>
 #include <string_view>
 #include <vector>
@@ -21,6 +22,15 @@ struct Argument {
     }
   }
 
+  /// Calls `visit(const Argument&)` with each part of the text.
+  template <typename Visitor>
+  void visit_parts(char separator, const Visitor& visit) const {
+    for (std::size_t begin = 0; begin <= text.size();) {
+      const std::size_t end = std::min(text.find(separator, begin), text.size());
+      visit(Argument{name, text.substr(begin, end - begin)});
+      begin = end + 1;
+    }
+  }
   std::vector<Argument> split_text(char separator) const;
   std::uint32_t parse_number(std::uint32_t maximum) const;
   std::uint8_t parse_name(std::span<const NamedValue> names) const;

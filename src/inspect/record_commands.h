@@ -10,27 +10,29 @@
 
 namespace flowring {
 
+/// `Address` must be that of the record's `ip_version`.
+template <typename Address>
+Descriptor<Address> make_command_descriptor(const RecordSummary& record, PacketKind kind) {
+  Descriptor<Address> descriptor{{},
+                                 {},
+                                 record.source_port,
+                                 record.destination_port,
+                                 record.zone,
+                                 record.protocol,
+                                 kind,
+                                 kind == PacketKind::kLoadRecord ? encode_loaded_record(record) : 0,
+                                 0};
+  std::memcpy(&descriptor.source_address, &record.source_address, sizeof(Address));
+  std::memcpy(&descriptor.destination_address, &record.destination_address, sizeof(Address));
+  set_kind(descriptor, kind, (record.status & RecordSummary::kAuthenticatedFlag) != 0);
+  return descriptor;
+}
+
 /// Calls `visit(const Descriptor<Address>&)` with the record's tuple, and returns its result.
 template <typename Visitor>
 auto visit_descriptor(const RecordSummary& record, PacketKind kind, Visitor&& visit) {
-  const auto make_descriptor = [&]<typename Address>(Address empty_address) {
-    Descriptor<Address> descriptor{
-        empty_address,
-        empty_address,
-        record.source_port,
-        record.destination_port,
-        record.zone,
-        record.protocol,
-        kind,
-        kind == PacketKind::kLoadRecord ? encode_loaded_record(record) : 0,
-        0};
-    std::memcpy(&descriptor.source_address, &record.source_address, sizeof(Address));
-    std::memcpy(&descriptor.destination_address, &record.destination_address, sizeof(Address));
-    set_kind(descriptor, kind, (record.status & RecordSummary::kAuthenticatedFlag) != 0);
-    return descriptor;
-  };
-  return record.ip_version == 4 ? visit(make_descriptor(Ipv4Address{}))
-                                : visit(make_descriptor(Ipv6Address{}));
+  return record.ip_version == 4 ? visit(make_command_descriptor<Ipv4Address>(record, kind))
+                                : visit(make_command_descriptor<Ipv6Address>(record, kind));
 }
 
 /// Sends a kDeleteRecord or kLoadRecord for each of `records`, and returns their verdicts, which

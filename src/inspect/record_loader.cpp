@@ -17,8 +17,8 @@
 namespace flowring {
 namespace {
 
-/// Four threads load 3.4 times as fast as one (journal/cutover.md).
-constexpr unsigned kMaxThreadCount = 4;
+/// Each parses about 2 M records a second (journal/record-command-speed.md).
+constexpr unsigned kMaxThreadCount = 8;
 constexpr std::size_t kBlockSize = 1U << 20U;
 constexpr std::uint64_t kMaxReportedLineCount = 10;
 
@@ -73,9 +73,8 @@ class BlockReader {
   /// The lines include their line feeds. Returns the number of the first line.
   std::uint64_t read_lines(std::string& block, std::vector<std::string_view>& lines) {
     const std::lock_guard lock(mutex_);
-    block = partial_line_;
-    std::size_t size = block.size();
     block.resize(kBlockSize);
+    std::size_t size = partial_line_.copy(block.data(), kBlockSize);
     while (size < kBlockSize && !is_finished_) {
       const ssize_t read_size = check_system_call(
           ::read(file_.get(), &block[size], kBlockSize - size), "cannot read " + name_);
@@ -149,6 +148,7 @@ class FileLoader {
     std::vector<RecordSummary> records;
     std::vector<std::uint64_t> line_numbers;
     records.reserve(lines.size());
+    line_numbers.reserve(lines.size());
     for (const std::string_view line : lines) {
       try {
         const std::optional<ListedRecord> record = parse_record_line(remove_line_feed(line));

@@ -1,5 +1,8 @@
 #include "inspect/record_parser.h"
 
+#include <immintrin.h>
+
+#include <bit>
 #include <stdexcept>
 
 #include <fmt/core.h>
@@ -129,9 +132,18 @@ constexpr NamedValue kStatusFlags[] = {
     {"FIXED_TIMEOUT", 0},
 };
 
+/// The length and three characters distinguish the names of the options well enough.
+struct OptionNameHash {
+  std::size_t operator()(std::string_view name) const {
+    return name.size() < 2
+               ? 0
+               : ((name.size() * 256 + name[1]) * 256 + name[name.size() / 2]) * 256 + name.back();
+  }
+};
+
 Field find_option_field(std::string_view name) {
   static const auto fields = [] {
-    boost::unordered_flat_map<std::string_view, Field> result;
+    boost::unordered_flat_map<std::string_view, Field, OptionNameHash> result;
     for (const NamedValue& option : kOptionFields) {
       result[option.name] = Field{option.value};
     }
@@ -151,21 +163,54 @@ Field find_option_field(std::string_view name) {
   return found->second;
 }
 
+/// By field: its first name in `fields`.
+constexpr auto make_field_names(std::span<const NamedValue> fields) {
+  std::array<std::string_view, kIgnored> names;
+  for (std::size_t field = 0; field < names.size(); ++field) {
+    names[field] = find_name(fields, field);
+  }
+  return names;
+}
+constexpr auto kJsonNames = make_field_names(kJsonFields);
+constexpr auto kOptionNames = make_field_names(kOptionFields);
+
+constexpr bool is_space(char character) { return static_cast<unsigned char>(character) <= ' '; }
+
+[[gnu::always_inline]] inline const char* find_space(const char* begin, const char* end) {
+  for (; end - begin >= std::ptrdiff_t{sizeof(__m256i)}; begin += sizeof(__m256i)) {
+    const __m256i characters = _mm256_loadu_si256(reinterpret_cast<const __m256i_u*>(begin));
+    const __m256i spaces =
+        _mm256_cmpeq_epi8(_mm256_min_epu8(characters, _mm256_set1_epi8(' ')), characters);
+    if (const unsigned mask = _mm256_movemask_epi8(spaces); mask != 0) {
+      return begin + std::countr_zero(mask);
+    }
+  }
+  return std::find_if(begin, end, is_space);
+}
+
 /// Removes the first word from `line` and returns it. It is empty at the end of the line.
-std::string_view take_word(std::string_view& line) {
-  const auto is_space = [](char character) { return static_cast<unsigned char>(character) <= ' '; };
-  const auto* const begin = std::find_if_not(line.begin(), line.end(), is_space);
-  const auto* const end = std::find_if(begin, line.end(), is_space);
+[[gnu::always_inline]] inline std::string_view take_word(std::string_view& line) {
+  const char* begin = line.begin();
+  while (begin != line.end() && is_space(*begin)) {
+    ++begin;
+  }
+  const char* const end = find_space(begin, line.end());
   line = {end, line.end()};
   return {begin, end};
 }
 
-/// Returns the field whose name starts `word`, which must not be empty, or nullptr.
-const NamedValue* find_prefix_field(std::span<const NamedValue> fields, std::string_view word) {
-  const auto found = std::ranges::find_if(fields, [&](const NamedValue& field) {
-    return word[0] == field.name[0] && word.starts_with(field.name);
-  });
-  return found == fields.end() ? nullptr : &*found;
+/// Returns the field of `kFields` whose name starts `word`, or nullptr. Each comparison is with a
+/// constant, so it takes no call.
+template <const auto& kFields, std::size_t kIndex = 0>
+[[gnu::always_inline]] inline const NamedValue* find_prefix_field(std::string_view word) {
+  if constexpr (kIndex == std::size(kFields)) {
+    return nullptr;
+  } else {
+    constexpr std::string_view kName = kFields[kIndex].name;
+    return word.size() >= kName.size() && std::memcmp(word.data(), kName.data(), kName.size()) == 0
+               ? &kFields[kIndex]
+               : find_prefix_field<kFields, kIndex + 1>(word);
+  }
 }
 
 /// Collects the text of a record's fields from any syntax, and then converts it.
@@ -254,18 +299,21 @@ class RecordBuilder {
 
   bool has_field(unsigned field) const { return !texts_[field].empty(); }
 
-  Argument get_argument(Field field) const {
-    const std::string_view name = is_json_
-                                      ? find_name(kJsonFields, field)
-                                      : find_name(kOptionFields, field).substr(is_listing_ ? 2 : 0);
+  [[noreturn, gnu::cold]] static void throw_missing_error(std::string_view name) {
+    throw std::invalid_argument(fmt::format("{} is missing", name));
+  }
+
+  [[gnu::always_inline]] Argument get_argument(Field field) const {
+    const std::string_view name =
+        is_json_ ? kJsonNames[field] : kOptionNames[field].substr(is_listing_ ? 2 : 0);
     if (!has_field(field)) {
-      throw std::invalid_argument(fmt::format("{} is missing", name));
+      throw_missing_error(name);
     }
     return {name, texts_[field]};
   }
 
   void add_opener_word(std::string_view word) {
-    if (const NamedValue* field = find_prefix_field(kOpenerFields, word)) {
+    if (const NamedValue* field = find_prefix_field<kOpenerFields>(word)) {
       texts_[field->value] = word.substr(field->name.size());
       Argument{"word", word}.check_condition(has_field(field->value), "requires a value");
     }
@@ -273,7 +321,7 @@ class RecordBuilder {
 
   /// Other words, such as counters and marks, have no equivalent in a record.
   void add_listing_word(std::string_view word) {
-    if (const NamedValue* named = find_prefix_field(kListingFields, word)) {
+    if (const NamedValue* named = find_prefix_field<kListingFields>(word)) {
       // `-o id` prints a third `id=`.
       const unsigned field = named->value;
       const unsigned index = field + (field <= kIcmpId && has_field(field) ? 1 : 0);
@@ -291,7 +339,7 @@ class RecordBuilder {
 
   /// Options may give an address or port in either direction. A listing must have both, or it has
   /// been truncated.
-  Argument get_endpoint(Field field, Field reply_field) const {
+  [[gnu::always_inline]] Argument get_endpoint(Field field, Field reply_field) const {
     if (!is_listing_ && !(has_field(field) && has_field(reply_field))) {
       return get_argument(has_field(reply_field) ? reply_field : field);
     }
@@ -328,9 +376,8 @@ class RecordBuilder {
   std::uint8_t parse_status() const {
     std::uint8_t flags = listed_status_;
     if (has_field(kStatus)) {
-      for (const Argument& status : get_argument(kStatus).split_text(',')) {
-        flags |= status.parse_name(kStatusFlags);
-      }
+      get_argument(kStatus).visit_parts(
+          ',', [&](const Argument& status) { flags |= status.parse_name(kStatusFlags); });
     }
     return flags;
   }
