@@ -57,8 +57,12 @@ The first version counted a flow that waits as one of the four refusals of a cyc
 
 **Cause.** The thread was chosen by both addresses. **Fix.** Packet sockets choose it by the source. **Test.** `test_threads_keep_the_order_of_one_source`.
 
-**Cost.** All connections of one source share a thread. DPDK devices still hash both addresses: hashing one needs hardware to test.
-No test can show that here: the bridge refuses several queues on veth, and the peer of a memif device chooses the queue itself.
+**Cost.** All connections of one source share a thread. A PCI device that offers `RTE_ETH_RSS_L3_SRC_ONLY` now gets it; only the choice of flags has a test.
+The bridge refuses several queues on veth, and the peer of a memif device chooses the queue itself.
+
+Other devices still hash both addresses. A Toeplitz key that ignores the IPv4 destination also ignores all but the first 32 bits of an IPv6 source.
+Transmitting fragments on one shared queue would reorder them with their connection's other packets. With ethtool, a driver that accepts the change for only some flow types would do the same.
+Refusing such devices would limit them to one core, to protect a source that sends fragments to several addresses of one host.
 
 ## DPDK took its own limit for congestion
 

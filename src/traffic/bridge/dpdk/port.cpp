@@ -10,6 +10,8 @@
 
 #include <fmt/core.h>
 
+#include "traffic/bridge/dpdk/hashed_fields.h"
+
 namespace flowring::bridge::dpdk {
 namespace {
 
@@ -36,7 +38,7 @@ rte_eth_conf make_config(const rte_eth_dev_info& info, bool is_pci_device, std::
   if (is_pci_device && std::string_view(info.driver_name) != "net_virtio") {
     config.rxmode.offloads = info.rx_offload_capa & RTE_ETH_RX_OFFLOAD_CHECKSUM;
   }
-  const std::uint64_t hashed_fields = info.flow_type_rss_offloads & RTE_ETH_RSS_IP;
+  const std::uint64_t hashed_fields = select_hashed_fields(info.flow_type_rss_offloads);
   if (queue_count > 1 && hashed_fields != 0) {
     config.rxmode.mq_mode = RTE_ETH_MQ_RX_RSS;
     config.rx_adv_conf.rss_conf.rss_hf = hashed_fields;
