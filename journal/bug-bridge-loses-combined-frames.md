@@ -20,5 +20,18 @@ segments get consecutive IPv4 identifiers.
 
 **Rejected.** Turning the offloads off: a veth or tap peer combines frames whatever this device's features are.
 
-**Remaining.** The kernel discards a combined SCTP frame before a packet socket sees it, and it counts as `unsupported`. Only a virtual
-device's peer sends those. The test kernel has no SCTP sockets, so there is no test.
+## Combined SCTP frames
+
+The kernel discarded these at a socket with offload headers, which have no type for SCTP. A veth peer sends them by default.
+
+**Fix.** On a veth device, a filter gives all SCTP frames to a second socket without offload headers, so an association keeps its order. The frame is one SCTP header
+and the chunks of all its packets (`sctp_packet_pack()`). If it exceeds either device's MTU, the bridge bundles the chunks again within 1,280 bytes, since it knows no path MTU, and starts a packet at each AUTH chunk.
+
+**Test.** `test_combined_sctp_frame_is_split`. The test kernel has no SCTP sockets, and refuses such a frame if it is marked as TCP segments. The test therefore sends the same bytes over a link with a larger MTU than the output's. The original loss is **read**, not reproduced.
+
+**Cost.** On veth, one more `recvmmsg()` per cycle, and two filters of about ten executed instructions per frame.
+
+**Rejected.** Refusing a peer that can combine, as for UDP before Linux 6.2: that is every veth device, and its SCTP feature cannot be read in another namespace.
+Reading only the discarded frame from a second socket: a classic filter cannot see that a frame is combined.
+
+**Remaining.** Combined SCTP inside a tunnel, or behind IPv6 extension headers, still counts as `unsupported`.

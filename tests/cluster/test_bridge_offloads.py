@@ -153,6 +153,49 @@ def test_offloaded_sctp_checksum_is_a_crc(topology, cluster):
     assert received == [frame[:42] + bytes.fromhex("aa36918a") + frame[46:]]
 
 
+def pack_chunk(chunk_type, length):
+    value = random.Random(length).randbytes(length - 4)
+    return struct.pack("!BxH", chunk_type, length) + value + bytes(-length % 4)
+
+
+def insert_crc(packet):
+    crc = 0xFFFFFFFF
+    for byte in packet:
+        crc ^= byte
+        for _ in range(8):
+            crc = crc >> 1 ^ crc % 2 * 0x82F63B78
+    return packet[:8] + struct.pack("<I", crc ^ 0xFFFFFFFF) + packet[12:]
+
+
+@on_one_backend
+@pytest.mark.parametrize(("flow", "words", "thread_count"), [
+    (FLOW, [0x0800], 1), (Direction("2001:db8::1", "2001:db8::2"), [0x8100, 5, 0x86DD], 3)])
+def test_combined_sctp_frame_is_split(topology, cluster, flow, words, thread_count):
+    """Without SCTP sockets, only a larger MTU lets a peer send the bytes of such a frame."""
+    topology.subscriber.configure("link set eth0 mtu 9000")
+    topology.firewall.configure("link set inside mtu 9000")
+    load_rules(cluster, "accept")
+    start_bridge(cluster, "--threads", thread_count)
+    data, sack, auth = 0, 3, 15
+    bundles = [
+        pack_chunk(sack, 16) + pack_chunk(data, 1001), pack_chunk(data, 1440),
+        pack_chunk(data, 600) + pack_chunk(data, 599), pack_chunk(data, 100),
+        pack_chunk(auth, 28) + pack_chunk(data, 700) + pack_chunk(data, 700),
+        pack_chunk(auth, 28) + pack_chunk(data, 20)]
+    header = flow.pack_ports() + struct.pack("!I4x", 7)
+
+    def build_packet_frame(packet, index):
+        fields = None if flow.is_ipv6() else (index, 0, False)
+        return build_frame(flow.build_ip(SCTP, packet, fields), *words)
+
+    frame = build_packet_frame(header + b"".join(bundles), 0)
+    offload_header = struct.pack("<BB4H", 1, 0, 0, 0, frame.index(header), 8)
+    expected = [build_packet_frame(insert_crc(header + bundle), index)
+                for index, bundle in enumerate(bundles)]
+    assert expected == exchange_ordered_frames(
+        topology.subscriber, topology.server, [frame], len(expected), offload_header)
+
+
 @pytest.mark.parametrize("backend", ["dpdk"])
 def test_queues_that_would_reorder_fragments_are_refused(topology, cluster):
     topology.firewall.configure(

@@ -51,6 +51,32 @@ std::optional<Layer> read_layer(PacketView frame, std::size_t offset) {
   }
 }
 
+std::optional<Layer> read_outer_layer(ByteSpan frame) {
+  return read_layer({frame, frame.size()},
+                    frame.size() - find_payload(frame, {}).bytes.get_length());
+}
+
+/// Returns the length of the first bundle of `chunks`, which has at least one chunk. The code of an
+/// AUTH chunk covers the rest of its packet (RFC 4895), and Linux repeats it in each later packet.
+std::size_t find_bundle_length(PacketView chunks, std::size_t max_length) {
+  constexpr std::uint8_t kAuthChunkType = 15;
+  bool is_authenticated = false;
+  std::size_t offset = 0;
+  while (offset < chunks.get_length()) {
+    const std::size_t length = (std::size_t{chunks.read_uint16(offset + 2)} + 3) / 4 * 4;
+    const bool is_auth_chunk = chunks.read_uint8(offset) == kAuthChunkType;
+    if (length == 0) {
+      return chunks.get_length();
+    }
+    if (offset != 0 && (is_auth_chunk || (!is_authenticated && offset + length > max_length))) {
+      break;
+    }
+    is_authenticated |= is_auth_chunk;
+    offset += length;
+  }
+  return std::min(offset, chunks.get_length());
+}
+
 /// The tunnel's own headers are unknown, so this searches backwards from `transport_offset`.
 std::optional<Layer> find_inner_layer(PacketView frame, const Layer& outer,
                                       std::size_t transport_offset) {
@@ -153,8 +179,7 @@ std::vector<SocketFrame> split_combined_frame(const SocketFrame& frame, bool is_
   }
   const ByteSpan bytes = frame.bytes;
   const PacketView view(bytes, bytes.size());
-  const std::optional<Layer> outer =
-      read_layer(view, bytes.size() - find_payload(bytes, {}).bytes.get_length());
+  const std::optional<Layer> outer = read_outer_layer(bytes);
   const bool has_offsets = (offload.flags & OffloadHeader::kNeedsChecksumFlag) != 0;
   const bool is_tunnel = outer && has_offsets && offload.checksum_start != outer->transport_offset;
   if (!outer || (has_offsets && !is_tunnel && !is_forced)) {
@@ -202,6 +227,35 @@ std::vector<SocketFrame> split_combined_frame(const SocketFrame& frame, bool is_
     }
   }
   return segments;
+}
+
+std::vector<SocketFrame> split_sctp_frame(const SocketFrame& frame, std::size_t mtu) {
+  constexpr std::size_t kCommonHeaderLength = 12;
+  constexpr std::size_t kMinPathMtu = 1280;
+  const ByteSpan bytes = frame.bytes;
+  const std::optional<Layer> layer = read_outer_layer(bytes);
+  if (!layer || layer->transport_offset + kCommonHeaderLength > bytes.size()) {
+    return {frame};
+  }
+  const OffloadHeader offload{.flags = OffloadHeader::kNeedsChecksumFlag,
+                              .checksum_start = static_cast<std::uint16_t>(layer->transport_offset),
+                              .checksum_offset = kSctpChecksumOffset};
+  if (bytes.size() - layer->ip_offset <= mtu) {
+    return {{{}, offload, frame.bytes}};
+  }
+  const std::size_t header_length = layer->transport_offset + kCommonHeaderLength;
+  const std::size_t max_size = layer->ip_offset + std::min(mtu, kMinPathMtu);
+  std::vector<SocketFrame> packets;
+  for (ByteSpan chunks = bytes.subspan(header_length); !chunks.empty();) {
+    const std::size_t length =
+        find_bundle_length({chunks, chunks.size()}, max_size - std::min(max_size, header_length));
+    packets.push_back(
+        {{}, {}, concatenate_bytes({bytes.first(header_length), chunks.first(length)})});
+    SegmentWriter(packets.back(), packets.size() - 1).update_layer(*layer, false);
+    packets.back().offload = offload;
+    chunks = chunks.subspan(length);
+  }
+  return packets;
 }
 
 void complete_sctp_checksum(SocketFrame& frame) {

@@ -15,6 +15,11 @@ namespace flowring::bridge {
 /// Requires that a device has verified the transport checksum, or has yet to compute it.
 std::vector<SocketFrame> split_combined_frame(const SocketFrame& frame, bool is_forced = false);
 
+/// Takes an SCTP frame whose sender has left the CRC to the device, and returns its packets, for
+/// complete_sctp_checksum(). If it exceeds `mtu`, it has the chunks of several packets behind one
+/// header. Their boundaries are lost, so its chunks are bundled again, to fit any path if they can.
+std::vector<SocketFrame> split_sctp_frame(const SocketFrame& frame, std::size_t mtu);
+
 /// Computes the CRC of an SCTP packet whose sender has left it to the device. An OffloadHeader
 /// cannot name the algorithm, so the output device would write the checksum of RFC 1071.
 void complete_sctp_checksum(SocketFrame& frame);

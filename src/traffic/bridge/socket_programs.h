@@ -2,6 +2,7 @@
 
 #include <linux/filter.h>
 
+#include <cstdint>
 #include <vector>
 
 namespace flowring::bridge {
@@ -11,5 +12,11 @@ namespace flowring::bridge {
 /// packets. With the destination, two threads would interleave the datagrams of one source, and
 /// Linux discards one if 64 fragments of its source pass between two of its own.
 std::vector<sock_filter> make_fanout_program();
+
+enum class FrameSelection : std::uint8_t { kNone, kAll, kSctp, kNotSctp };
+
+/// Returns a program for SO_ATTACH_FILTER. It always discards the frames that this host transmits,
+/// since PACKET_IGNORE_OUTGOING has no effect in a fanout group.
+std::vector<sock_filter> make_filter_program(FrameSelection selection);
 
 }  // namespace flowring::bridge
