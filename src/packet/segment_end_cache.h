@@ -7,6 +7,7 @@
 #include <cstdint>
 #include <vector>
 
+#include "base/prefetch.h"
 #include "packet/transport_header.h"
 
 namespace flowring {
@@ -23,18 +24,17 @@ class SegmentEndCache {
   template <typename Address>
   void apply_segment(PacketView segment, Descriptor<Address>& descriptor) {
     const std::uint32_t hash = compute_hash(descriptor);
-    Entry& entry = entries_[hash % kEntryCount];
     const PacketKind kind = descriptor.kind;
     if (kind <= PacketKind::kTcpFin) [[likely]] {
       const auto length = static_cast<std::uint32_t>(segment.get_length()) -
                           4U * (segment.read_uint8(12) >> 4U) + (kind != PacketKind::kData ? 1 : 0);
       const std::uint32_t end = segment.read_uint32(4) + length;
       const bool is_handshake = kind == PacketKind::kTcpSyn || kind == PacketKind::kTcpSynAck;
-      const bool is_retransmission =
-          entry.hash == hash && entry.end - end < kMaxWindow && !is_handshake;
-      entry = {hash, is_retransmission ? entry.end : end};
-    } else if (kind <= PacketKind::kTcpRstAck && entry.hash == hash &&
-               entry.end == descriptor.sequence) {
+      prefetch_line(&entries_[hash % kEntryCount]);
+      Update& update = updates_[update_count_++ % updates_.size()];
+      apply_update(update);
+      update = {hash, end, is_handshake};
+    } else if (kind <= PacketKind::kTcpRstAck && has_end(hash, descriptor.sequence)) {
       descriptor.kind = PacketKind::kTcpRstAtSegmentEnd;
     }
   }
@@ -46,8 +46,34 @@ class SegmentEndCache {
     std::uint32_t end = 0;
   };
 
+  struct Update {
+    std::uint32_t hash = 0;
+    std::uint32_t end = 0;
+    bool is_handshake = false;
+  };
+
   static constexpr std::size_t kEntryCount = std::size_t{1} << 17U;
   static constexpr std::uint32_t kMaxWindow = 1U << 30U;
+
+  static Entry merge_update(Entry entry, Update update) {
+    const bool is_retransmission =
+        entry.hash == update.hash && entry.end - update.end < kMaxWindow && !update.is_handshake;
+    return {update.hash, is_retransmission ? entry.end : update.end};
+  }
+
+  void apply_update(Update update) {
+    Entry& entry = entries_[update.hash % kEntryCount];
+    entry = merge_update(entry, update);
+  }
+
+  [[gnu::noinline]] bool has_end(std::uint32_t hash, std::uint32_t end) const {
+    Entry entry = entries_[hash % kEntryCount];
+    for (std::size_t offset = 0; offset < updates_.size(); ++offset) {
+      const Update& update = updates_[(update_count_ + offset) % updates_.size()];
+      entry = (update.hash ^ hash) % kEntryCount == 0 ? merge_update(entry, update) : entry;
+    }
+    return entry.hash == hash && entry.end == end;
+  }
 
   template <typename Address>
   static std::uint32_t compute_hash(const Descriptor<Address>& descriptor) {
@@ -64,6 +90,9 @@ class SegmentEndCache {
   }
 
   std::vector<Entry> entries_ = std::vector<Entry>(kEntryCount);
+  /// The latest updates, which wait for the prefetch of their entries. The initial ones are no-ops.
+  std::array<Update, 16> updates_;
+  std::size_t update_count_ = 0;
 };
 
 }  // namespace flowring
