@@ -50,6 +50,18 @@ TYPED_TEST(SegmentEndCacheTest, verifies_only_the_highest_end_of_the_same_direct
   EXPECT_TRUE(this->is_reset_verified(100));
 }
 
+TYPED_TEST(SegmentEndCacheTest, end_is_the_same_after_any_number_of_other_segments) {
+  for (std::uint32_t count = 0; count < 40; ++count) {
+    this->parse_segment(kAck, 100 * count, 100);
+    for (std::uint32_t index = 0; index < count; ++index) {
+      this->parse_segment(kAck, 7, 0, 1 + index);
+      this->parse_segment(kAck, 100 * count, 1);
+    }
+    EXPECT_TRUE(this->is_reset_verified(100 * count + 100)) << "count=" << count;
+    EXPECT_EQ(this->is_reset_verified(7, 1), count != 0);
+  }
+}
+
 TYPED_TEST(SegmentEndCacheTest, syn_and_fin_count_on_the_general_path_too) {
   this->hop_limit_ = 1;
   this->parse_segment(kSynAck, 1000);
