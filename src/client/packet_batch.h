@@ -2,7 +2,8 @@
 
 #include <algorithm>
 #include <cstdint>
-#include <vector>
+
+#include <boost/container/small_vector.hpp>
 
 #include "base/bytes.h"
 #include "base/clock.h"
@@ -112,7 +113,8 @@ struct alignas(64) PacketBatch : StoredBatch {
   std::uint64_t next_packet_id = 0;
   /// The packets that start a further run, and the ids of each.
   std::uint64_t run_mask = 0;
-  std::vector<PacketIds> run_ids;
+  /// Bursts of frames with both address families make up to three runs.
+  boost::container::small_vector<PacketIds, 2> run_ids;
   /// On the client's polling clock. Unique, so it also gives the submission order.
   Duration queueing_start_time{};
   /// When the application submitted its packets, within 1 ms.
@@ -125,5 +127,6 @@ struct alignas(64) PacketBatch : StoredBatch {
   std::uint16_t device_path_index = 0;
   bool is_last_run_extensible = false;
 };
+static_assert(sizeof(PacketBatch) == 3 * 64);
 
 }  // namespace flowring
