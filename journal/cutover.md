@@ -39,7 +39,7 @@ The guess was that one thread would reach 2 M/s and that the round trip to the r
 window. Both were wrong. A thread takes 1.3 µs per record and the rate grows almost linearly with threads, so
 the command is the limit and the cards are not. The window is now that of deletions. Each thread has its own
 client and takes the next block of the file, which needs no queue between threads. More threads were not
-measured, and the parser was not profiled.
+measured, and the parser was not profiled; record-command-speed.md later did both.
 
 ## Pickup
 
