@@ -1,5 +1,7 @@
 # The write path
 
+Its staging in groups is superseded by [short-write-path.md](short-write-path.md).
+
 ## Problem
 
 With flow ids, T4 fell to 0.93 M first packets/s per card core, against the release's 1.26 M and a target of 2 M. A write cost about

@@ -154,16 +154,16 @@ class PacketDecider {
   /// Rule 18: the result of the packet's write may be gone when the packet is re-sent.
   void record_change_time() {
     RecordValue& value = decision_.value;
-    if ((value.state == RecordState::kUnreplied || value.state == RecordState::kReplied) &&
-        key_.protocol != ip_protocol::kTcp) {
-      value.set_change_time(now_ms_);
-    }
+    // Branch-free: the protocols of new connections are unpredictable.
+    value.set_change_time(
+        now_ms_, (value.state <= RecordState::kReplied) & (key_.protocol != ip_protocol::kTcp));
   }
 
   PolicyMatch find_rule(TrackingState state) const {
     if (state == TrackingState::kEstablished && !rules_.policy->filters_established()) {
       return {true, *rules_.policy->get_established_rule_index()};
     }
+    decision_.depends_on_key = true;
     if (state == TrackingState::kInvalid && rules_.policy->get_invalid_match()) {
       return *rules_.policy->get_invalid_match();
     }
@@ -209,6 +209,7 @@ class PacketDecider {
   }
 
   bool has_opener_devices() const {
+    decision_.depends_on_key = true;
     return path_id_ == decision_.device_path_id &&
            event_.is_reversed == decision_.value.is_opener_reversed();
   }

@@ -1,7 +1,12 @@
 #pragma once
 
+#include <emmintrin.h>
+
 #include <array>
+#include <bit>
+#include <cstddef>
 #include <cstdint>
+#include <cstring>
 
 #include "base/device_path_id.h"
 #include "conntrack/sctp_state.h"
@@ -95,6 +100,8 @@ struct RecordValue {
   /// path takes the `sequence` of a datagram for an old acknowledgement number.
   static constexpr std::uint32_t kChangeTimeMask = (1U << 28U) - 1;
 
+  static constexpr std::size_t kLastWordOffset = 12;
+
   /// The highest acknowledgement number seen, indexed by Request::is_reversed(). Every write
   /// carries it, but most changes cause none: see get_ack_range_size().
   std::array<std::uint32_t, 2> max_ack;
@@ -105,6 +112,32 @@ struct RecordValue {
   std::uint8_t shared_flags;       ///< Replicated.
   std::uint8_t local_flags;        ///< See kCarriedFlags.
   std::uint8_t policy_generation;  ///< Of this card. 0 means that no policy was evaluated.
+
+  /// Returns the four bytes from `state` on.
+  std::uint32_t get_last_word() const {
+    std::uint32_t word = 0;
+    std::memcpy(&word, reinterpret_cast<const std::byte*>(this) + kLastWordOffset, sizeof word);
+    return word;
+  }
+  /// Returns the three bytes from `state` to `local_flags`.
+  std::uint32_t get_state_word() const { return get_last_word() & 0xFFFFFFU; }
+  /// Copies `value`, and applies set_dirty(true) and set_saved_state().
+  void assign_dirty(const RecordValue& value, bool is_state_saved) {
+    constexpr std::uint32_t kSavedBit = kSavedStateFlag << 5U;
+    const std::uint32_t last_word =
+        (value.get_last_word() & ~kSavedBit) | kDirtyFlag << 16U | (is_state_saved ? kSavedBit : 0);
+    *this = value;
+    std::memcpy(reinterpret_cast<std::byte*>(this) + kLastWordOffset, &last_word, sizeof last_word);
+  }
+  /// Builds a value in a register. A copy of one that was built in memory would wait for the stores
+  /// of its fields.
+  static RecordValue from_words(std::uint64_t max_ack, std::uint32_t last_seen_ms,
+                                std::uint32_t state_word, std::uint8_t policy_generation) {
+    const std::uint64_t last_word = state_word | std::uint32_t{policy_generation} << 24U;
+    return std::bit_cast<RecordValue>(
+        _mm_set_epi64x(static_cast<std::int64_t>(last_word << 32U | last_seen_ms),
+                       static_cast<std::int64_t>(max_ack)));
+  }
 
   bool is_live() const { return is_live_state(state); }
   bool is_origin_reversed() const { return (shared_flags & kOriginReversedFlag) != 0; }
@@ -119,6 +152,9 @@ struct RecordValue {
   bool is_listed() const { return (local_flags & kListedFlag) != 0; }
   bool has_exact_age() const { return (shared_flags & kExactAgeFlag) != 0; }
 
+  void set_dirty(bool is_dirty) {
+    local_flags = (local_flags & ~kDirtyFlag) | (is_dirty ? kDirtyFlag : 0);
+  }
   bool has_saved_state() const {
     return (local_flags & kDirtyFlag) == 0 || (extra_flags & kSavedStateFlag) != 0;
   }
@@ -135,9 +171,11 @@ struct RecordValue {
   std::uint32_t get_change_age_ms(std::uint32_t now_ms) const {
     return (now_ms - max_ack[0]) & kChangeTimeMask;
   }
-  void set_change_time(std::uint32_t time_ms) {
-    max_ack[0] = (time_ms & kChangeTimeMask) + kChangeTimeMask + 1;
-    local_flags |= kChangeTimeFlag;
+  /// Changes nothing unless `is_enabled`.
+  void set_change_time(std::uint32_t time_ms, bool is_enabled = true) {
+    const std::uint32_t mask = -static_cast<std::uint32_t>(is_enabled);
+    max_ack[0] ^= (max_ack[0] ^ ((time_ms & kChangeTimeMask) + kChangeTimeMask + 1)) & mask;
+    local_flags |= kChangeTimeFlag & mask;
   }
 
   void mark_exact_age() {
@@ -194,7 +232,8 @@ struct Entry {
   DevicePathId device_path_id = 0;
 };
 
-static_assert(sizeof(RecordValue) == 16);
+static_assert(sizeof(RecordValue) == 16 &&
+              offsetof(RecordValue, shared_flags) == RecordValue::kLastWordOffset + 1);
 static_assert(static_cast<unsigned>(RecordState::kSctpAssured) + kSctpStateCount <= 1U << 5U);
 
 }  // namespace flowring

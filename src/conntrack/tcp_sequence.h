@@ -4,6 +4,7 @@
 #include <cstdint>
 
 #include "conntrack/record.h"
+#include "packet/packet_kind.h"
 
 namespace flowring {
 
@@ -49,6 +50,13 @@ inline constexpr std::uint8_t kLateSegment = RecordValue::kFixedAckFlag;
 static_assert(kAckCurrentPair == RecordValue::kVolatileFlags);
 
 }  // namespace tcp_flags
+
+/// An acknowledgement number that is further ahead is ignored.
+inline constexpr std::uint32_t kMaxTcpWindow = 1U << 30U;
+/// How far an RST that follows its sender's data may be ahead of the peer's acknowledgements.
+inline constexpr std::uint32_t kMaxUnacknowledgedBytes = 65535;
+/// See is_late_segment().
+inline constexpr std::uint32_t kMinLateIntervalMs = 3000;
 
 /// Returns the bit of `pair`, two adjacent bits, that belongs to a direction.
 constexpr std::uint8_t select_direction_bit(std::uint8_t pair, bool is_reversed) {
@@ -100,9 +108,9 @@ inline bool is_open_after_reset(const RecordValue& value) {
 /// Returns true for a segment that shows a host to be retransmitting after both FINs. Its interval
 /// doubles each time, and would soon exceed the timeout of a closed connection.
 inline bool is_late_segment(const RecordValue& value, PacketKind kind, std::int64_t idle_ms) {
-  constexpr std::int64_t kMinIntervalMs = 3000;
-  return idle_ms >= kMinIntervalMs && follows_second_fin(value.state) && is_fully_closed(value) &&
-         !value.is_listed() && (kind == PacketKind::kData || kind == PacketKind::kTcpFin);
+  return idle_ms >= kMinLateIntervalMs && follows_second_fin(value.state) &&
+         is_fully_closed(value) && !value.is_listed() &&
+         (kind == PacketKind::kData || kind == PacketKind::kTcpFin);
 }
 
 inline bool has_late_segment(const RecordValue& value) {
@@ -113,6 +121,34 @@ inline bool has_late_segment(const RecordValue& value) {
 /// MiB, a replica's number is never so far behind that a comparison with it wraps around.
 constexpr std::uint32_t get_ack_range_size(std::uint8_t local_flags) {
   return (local_flags & RecordValue::kFixedAckFlag) != 0 ? 1U : 1U << 29U;
+}
+
+/// Returns one bit for each comparison of numbers or times that the decision of a segment makes,
+/// apart from the test of expiry. The TransitionCache relies on the completeness of this list.
+inline std::uint32_t classify_segment(const RecordValue& value, PacketKind kind, bool is_reversed,
+                                      std::uint32_t sequence, std::uint32_t idle_ms) {
+  std::uint32_t bits = 0;
+  const auto compare = [&](std::uint32_t number, std::uint32_t limit) {
+    // The compiler's own code has twice the instructions.
+    asm("cmp %2, %1\n\tadc %0, %0" : "+r"(bits) : "r"(number), "ri"(limit) : "cc");
+  };
+  const std::uint32_t own_ack = value.max_ack[static_cast<std::size_t>(is_reversed)];
+  const std::uint32_t peer_ack = value.max_ack[static_cast<std::size_t>(!is_reversed)];
+  compare(own_ack, 1);
+  compare(peer_ack, 1);
+  compare(idle_ms, 1);
+  compare(idle_ms, kMinLateIntervalMs);
+  if (is_tcp_reset(kind)) [[unlikely]] {
+    compare(sequence, 1);
+    compare(sequence - peer_ack, 1);
+    compare(sequence - peer_ack, kMaxUnacknowledgedBytes + 1);
+    compare(sequence - peer_ack, 1U << 31U);
+  } else {
+    compare(sequence - own_ack, 1);
+    compare(sequence - own_ack, kMaxTcpWindow);
+    compare(sequence ^ own_ack, get_ack_range_size(0));
+  }
+  return bits;
 }
 
 /// Returns true if the record has kSteadyFlag but not kDirtyFlag, and `sequence` can replace a

@@ -1,3 +1,5 @@
+// Each comparison of sequence numbers in this file has a bit in classify_segment().
+
 #include "conntrack/loaded_record.h"
 #include "conntrack/protocol_state.h"
 #include "conntrack/tcp_sequence.h"
@@ -5,9 +7,6 @@
 
 namespace flowring {
 namespace {
-
-/// How far an RST that follows its sender's data may be ahead of the peer's acknowledgements.
-constexpr std::uint32_t kMaxUnacknowledgedBytes = 65535;
 
 bool is_reply(const RecordValue& value, const PacketEvent& event) {
   return event.is_reversed != value.is_origin_reversed();
@@ -36,9 +35,8 @@ bool is_ack_known(const RecordValue& value, bool is_reversed) {
 
 /// Advances `max_ack`, unless the packet's number is further ahead than TCP's largest window.
 void record_acknowledgement(RecordValue& value, const PacketEvent& event) {
-  constexpr std::uint32_t kMaxWindow = 1U << 30U;
   std::uint32_t& max_ack = value.max_ack[static_cast<std::size_t>(event.is_reversed)];
-  if (!is_ack_known(value, event.is_reversed) || event.sequence - max_ack < kMaxWindow) {
+  if (!is_ack_known(value, event.is_reversed) || event.sequence - max_ack < kMaxTcpWindow) {
     max_ack = event.sequence;
     value.local_flags |= select_direction_bit(tcp_flags::kAckCurrentPair, event.is_reversed);
   }

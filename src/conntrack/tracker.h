@@ -80,6 +80,8 @@ struct Decision {
   bool has_expired = false;
   /// `value` derives from no existing record, although it may replace one.
   bool is_new_record = false;
+  /// The policy was searched, or devices were compared.
+  bool depends_on_key = false;
 };
 
 /// Decides one packet. `existing` is the key's live record or nullptr; one that has expired or that
@@ -135,6 +137,12 @@ constexpr bool is_unconfirmed(RecordState state) {
                                to_bits(RecordState::kSynSent, RecordState::kEstablished) |
                                to_bits(RecordState::kSctpUnassured, RecordState::kSctpAssured);
   return (kStates >> std::min(static_cast<unsigned>(state), 31U) & 1U) != 0;
+}
+
+/// Returns true if a change from `before` to `after` shows that the connection's peer answers.
+constexpr bool is_confirmation(RecordState before, RecordState after) {
+  return is_unconfirmed(before) && (after == RecordState::kReplied ||
+                                    after == RecordState::kEstablished || is_sctp_assured(after));
 }
 
 /// Returns a state that is equal on an owner and its replicas. The step from kFinWait to kCloseWait

@@ -1,4 +1,4 @@
 flowring_add_module(service flowring_cluster flowring_table)
 # Merging the loads of a decision's fields defeats store forwarding. See journal/first-packets.md.
-set_source_files_properties(datapath/request_executor.cpp
+set_source_files_properties(datapath/batch_processor.cpp datapath/request_executor.cpp
                             PROPERTIES COMPILE_OPTIONS -fno-tree-slp-vectorize)

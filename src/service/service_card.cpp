@@ -346,10 +346,13 @@ class ServiceCard::Implementation final : public MemberAgent::Listener {
   OutputCommit output_commit_{store_, peers_, replicator_, replies_};
   RequestExecutor executor_{state_,         store_,   peers_,  replicator_,
                             output_commit_, replies_, policy_, admission_};
+  ShortPath short_path_{store_,   peers_,  replicator_, output_commit_,
+                        replies_, policy_, admission_,  executor_};
   FencedCards fenced_cards_{loopback_, state_};
   BatchProcessor batch_processor_{state_.get_settings(),
                                   store_,
                                   peers_,
+                                  short_path_,
                                   executor_,
                                   replies_,
                                   policy_,

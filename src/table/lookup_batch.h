@@ -32,16 +32,26 @@ struct Lookup {
   bool is_authenticated = false;
 
   bool is_reversed() const { return (flags & request_format::kReversed) != 0; }
+  PacketKind get_kind() const {
+    return static_cast<PacketKind>(flags & FlowKey<Ipv4Address>::kKindMask);
+  }
   bool is_resent() const { return (flags & FlowKey<Ipv4Address>::kResentFlag) != 0; }
   const KeyRemainder* find_remainder() const {
-    return remainder_offset == 0 ? nullptr
-                                 : reinterpret_cast<const KeyRemainder*>(
-                                       reinterpret_cast<const std::byte*>(id) + remainder_offset);
+    return remainder_offset == 0 ? nullptr : &get_remainder();
+  }
+  /// Requires that the request has one.
+  const KeyRemainder& get_remainder() const {
+    return *reinterpret_cast<const KeyRemainder*>(reinterpret_cast<const std::byte*>(id) +
+                                                  remainder_offset);
   }
 };
 
 /// Looks up many requests with overlapping cache misses. Not thread-safe.
 class LookupBatch {
+  struct AnySlot {
+    bool operator()(const Slot& /*slot*/) const { return true; }
+  };
+
  public:
   explicit LookupBatch(const ProbeKernels& kernels = select_probe_kernels()) : kernels_(kernels) {}
 
@@ -72,10 +82,12 @@ class LookupBatch {
   /// Answers the requests that `arguments.steady_filter` selects, and calls
   /// `bool visit(const Lookup&)` for the others that have an entry. The requests of one entry run
   /// in order. `visit` may change the slot's value, and returns true if it has answered. Leaves the
-  /// unanswered requests in get_lookups(), in order.
-  template <typename Visitor>
-  void run_lookups(const ProbeArguments& arguments, const Visitor& visit) {
-    VisitingHandler<Visitor> handler(*this, visit);
+  /// unanswered requests in get_lookups(), in order. A request is neither decoded nor visited
+  /// unless `needs_visit(const Slot&)`.
+  template <typename Visitor, typename Predicate = AnySlot>
+  void run_lookups(const ProbeArguments& arguments, const Visitor& visit,
+                   Predicate /*needs_visit*/ = {}) {
+    VisitingHandler<Visitor, Predicate> handler(*this, visit);
     kernels_.run_probes(*state_, arguments, handler);
     collect_unanswered_lookups();
   }
@@ -103,18 +115,26 @@ class LookupBatch {
     std::uint32_t first_tag;
   };
 
-  template <typename Visitor>
+  template <typename Visitor, typename Predicate>
   class VisitingHandler final : public HitHandler {
    public:
     VisitingHandler(LookupBatch& batch, const Visitor& visit) : batch_(batch), visit_(visit) {}
 
-    [[gnu::flatten]] void handle_hit(std::size_t index, Slot* slot) override {
-      if (!visit_(batch_.make_lookup(index, slot))) {
+    void handle_hit(std::size_t index, Slot* slot) override {
+      if (Predicate{}(*slot)) {
+        visit_hit(index, slot);
+      } else {
         batch_.state_->mark_unanswered(index, slot);
       }
     }
 
    private:
+    [[gnu::noinline, gnu::flatten]] void visit_hit(std::size_t index, Slot* slot) {
+      if (!visit_(batch_.make_lookup(index, slot))) {
+        batch_.state_->mark_unanswered(index, slot);
+      }
+    }
+
     LookupBatch& batch_;
     const Visitor& visit_;
   };

@@ -48,10 +48,13 @@ MUTATIONS = {
         "service/datapath/request_executor.cpp",
         "output_commit_.defer_written_verdict(",
         "if (now == now) { return decision.verdict; } output_commit_.defer_written_verdict("),
+    "output_commit_of_first_packets": Edit(
+        "service/datapath/short_path.h", "output_commit_.await_sole_replica(header, origin.target, "
+        "origin.ring_version, decision.verdict); return kDeferredReply;",
+        "return decision.verdict;"),
     "output_commit_of_reads": Edit(
-        "service/datapath/request_executor.cpp",
-        "(slot.value.local_flags & RecordValue::kDirtyFlag) != 0 && defer_verdict(",
-        "false && defer_verdict("),
+        "service/replication/output_commit.h", "RecordValue::kDirtyFlag) != 0 &&",
+        "RecordValue::kDirtyFlag) != 0 && false &&"),
     "rule_4_tombstone": Edit(
         "service/replication/stream_receiver.cpp",
         "if (partition.is_complete()) { if (!slot.is_empty()) {",
@@ -124,26 +127,26 @@ MUTATIONS = {
         "return state_.is_confirmed_dead(retired.copy.holder);",
         "return retired.copy.holder != kNoNode;"),
     "dirty_during_backfill": Edit(
-        "service/datapath/request_executor.cpp", "(is_deferred ? RecordValue::kDirtyFlag : 0)",
-        "(is_deferred ? slot.value.local_flags & RecordValue::kDirtyFlag : 0)"),
+        "service/datapath/request_executor.cpp", "slot.value.set_dirty(is_deferred);",
+        "slot.value.local_flags &= is_deferred ? 0xFF : 0x7F;"),
     "decision_after_hold": Edit(
-        "service/datapath/request_executor.cpp",
-        "store_.get_view_version() == basis.view_version &&", ""),
-    "decision_after_local_change": Edit(
-        "service/datapath/request_executor.cpp",
-        "has_same_bytes(staged.slot->value, staged.decided_value)",
-        "has_same_bytes(staged.decided_value, staged.decided_value)"),
+        "service/datapath/batch_processor.cpp", "&& view.tags[0] != kNoPeer", ""),
     "decision_before_unkeyed": Edit(
-        "service/datapath/request_executor.cpp",
-        "unkeyed_.may_have_requests(staged.request.id)", "false"),
+        "service/datapath/batch_processor.cpp",
+        "executor_.may_have_unkeyed_requests(*lookup->id)", "false"),
     "slot_after_resize": Edit(
-        "service/datapath/batch_processor.cpp", "== view_version;", ">= view_version;"),
+        "service/datapath/batch_processor.cpp", "!= view_version_", "< view_version_"),
     "slot_after_insertion": Edit(
         "service/datapath/batch_processor.cpp",
-        "&TableView::continue_probe(lookup->slot, *lookup->id)", "lookup->slot"),
+        "&TableView::continue_probe(lookup.slot, *lookup.id)", "lookup.slot"),
+    "first_packet_after_insertion": Edit(
+        "service/datapath/short_path.h", "if (!slot.is_empty())", "if (false)"),
+    "transition_after_expiry": Edit(
+        "service/datapath/short_path.h", "< idle_limits_ms_[to_limit_index(value.state)]",
+        "< UINT32_MAX"),
     "steady_packet_order": Edit(
         "service/datapath/batch_processor.cpp",
-        "value.local_flags &= ~RecordValue::kSteadyFlag;", "return false;"),
+        "value.local_flags &= ~RecordValue::kSteadyFlag; return false;", "return false;"),
     "late_merge_data": Edit(
         "service/replication/stream_receiver.cpp", "if (!is_recovering(partition))",
         "if (!is_recovering(partition) && item.state == RecordState::kTombstone)"),
@@ -225,7 +228,7 @@ MUTATIONS = {
     "idle_acknowledgement_write": Edit(
         "service/maintenance/expiry_sweeper.cpp", "idle_ms >= kAckReplicationAgeMs", "false"),
     "own_write_number": Edit(
-        "service/replication/replicator.h", "size()] = header.last_write_number;",
+        "service/replication/replicator.h", "size()] = write_number;",
         "size()] = 0;"),
     "replica_timer_restart": Edit(
         "service/replication/lease_fences.cpp", "partition->get_role() == PartitionRole::kOwner",
@@ -287,7 +290,8 @@ MUTATIONS = {
     "grace_period_end": Edit(
         "conntrack/record_timeout.h", "- timeouts.grace_ms", "- timeouts.grace_ms - 10"),
     "old_packet_miss": Edit(
-        "service/datapath/request_executor.cpp", ">= min_age_ms &&", ">= min_age_ms && false &&"),
+        "service/datapath/request_executor.h", "return to_tick_ms(now) - origin.submission_ms >=",
+        "return false && to_tick_ms(now) - origin.submission_ms >="),
     "old_packet_expiry": Edit(
         "service/datapath/request_executor.cpp", "!is_live || staged.decision.has_expired",
         "!is_live"),

@@ -62,7 +62,8 @@ class MapTracker {
         log_.add_result(
             chain_,
             {flow_tag, 0,
-             make_write_result(*packet_number, value, path_ids.record, decision, get_rules())},
+             WriteFlags(get_rules(), false)
+                 .make_result(*packet_number, request, value, path_ids.record, decision)},
             0);
       }
     }

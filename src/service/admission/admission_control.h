@@ -104,9 +104,7 @@ class AdmissionControl {
   template <typename Address>
   void record_transition(const Request<Address>& request, const RecordValue& before,
                          const RecordValue& after, TimePoint now) {
-    if (!is_unconfirmed(before.state) ||
-        (after.state != RecordState::kReplied && after.state != RecordState::kEstablished &&
-         !is_sctp_assured(after.state))) {
+    if (!is_confirmation(before.state, after.state)) {
       return;
     }
     backlog_.record_confirmation();
@@ -115,6 +113,15 @@ class AdmissionControl {
       sketch_.add_count(request.key, before.is_origin_reversed(), -weight - weight / kCreditDivisor,
                         has_ample_room_);
     }
+  }
+
+  /// As record_transition(), without the key. Returns false, and records nothing, if it needs that.
+  bool record_unsampled_transition(FlowHash hash, bool is_confirmed) {
+    if (get_sample_weight(hash) != 0 && is_confirmed) [[unlikely]] {
+      return false;
+    }
+    backlog_.record_confirmation(is_confirmed);
+    return true;
   }
 
   const HeavyAddressCache& get_heavy_addresses() const { return heavy_addresses_; }

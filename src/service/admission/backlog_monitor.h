@@ -43,8 +43,10 @@ class BacklogMonitor {
     window_.has_standing_stream = true;
     window_.has_congested_network |= is_caused_by_creations;
   }
-  /// Records that a reply or a handshake has confirmed a connection.
-  void record_confirmation() { ++window_.confirmation_count; }
+  /// Records whether a reply or a handshake has confirmed a connection.
+  void record_confirmation(bool is_confirmed = true) {
+    window_.confirmation_count += static_cast<std::uint64_t>(is_confirmed);
+  }
   bool is_creation_limited() const { return creation_share_ < 1; }
   /// Counts a new connection towards that share. Returns false if it must be refused.
   bool admit_creation() {

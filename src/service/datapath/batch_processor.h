@@ -8,22 +8,24 @@
 #include "service/datapath/connection_sampler.h"
 #include "service/datapath/fenced_cards.h"
 #include "service/datapath/request_executor.h"
+#include "service/datapath/short_path.h"
 #include "table/lookup_batch.h"
 
 namespace flowring {
 
 /// The packet path of a service card: looks up the requests of a duty cycle together, answers
-/// those of steady records itself, and passes the others to the RequestExecutor in groups. See
-/// journal/write-path.md.
+/// those of steady records itself, and passes the others to the ShortPath or the
+/// RequestExecutor, in groups. See journal/write-path.md.
 class BatchProcessor {
  public:
   BatchProcessor(const Settings& settings, PartitionStore& store, PeerTable& peers,
-                 RequestExecutor& executor, ReplyWriter& replies, ActivePolicy& policy,
-                 BacklogMonitor& backlog, ConnectionSampler& sampler,
+                 ShortPath& short_path, RequestExecutor& executor, ReplyWriter& replies,
+                 ActivePolicy& policy, BacklogMonitor& backlog, ConnectionSampler& sampler,
                  const HeavyAddressCache& heavy_addresses, FencedCards& fenced_cards)
       : settings_(settings),
         store_(store),
         peers_(peers),
+        short_path_(short_path),
         executor_(executor),
         replies_(replies),
         policy_(policy),
@@ -64,14 +66,29 @@ class BatchProcessor {
     const std::byte* extensions;
 
     std::uint32_t get_request_count() const { return end_index - first_index; }
+    /// Returns the origin of `lookup`, as that of a counted packet.
+    RequestOrigin get_origin(const Lookup& lookup) const;
   };
 
-  /// The requests of one family in a group of lookups.
-  template <typename Address>
-  struct StagingArea {
+  /// A part of a group, in order.
+  struct LookupList {
+    std::span<const Lookup* const> get_lookups() const { return {lookups.data(), count}; }
+
     std::array<const Lookup*, kGroupSize> lookups;
     std::size_t count;
-    std::array<StagedRequest<Address>, kGroupSize> requests;
+  };
+
+  /// The misses of one family in a group of lookups.
+  template <typename Address>
+  struct MissList : LookupList {
+    struct alignas(16) Miss {
+      Request<Address> request;
+      Decision decision;
+      /// Otherwise `request` and `decision` are invalid.
+      bool takes_short_path;
+    };
+
+    std::array<Miss, kGroupSize> misses;
   };
 
   // The stages, in order.
@@ -83,9 +100,15 @@ class BatchProcessor {
   void prefetch_outputs() const;
   void prefetch_group(std::span<const Lookup> lookups);
   template <typename Address>
-  void execute_group(StagingArea<Address>& area, const Batch* batch, std::uint64_t view_version,
-                     TimePoint now);
+  void execute_misses(MissList<Address>& list, const Batch* batch, TimePoint now);
+  void execute_hits(const Batch* batch, TimePoint now);
 
+  template <typename Function>
+  void execute_list(const LookupList& list, const Batch* batch, TimePoint now,
+                    const Function& try_short_path);
+  template <typename Address>
+  Verdict execute_request(const Lookup& lookup, const Batch& batch, TimePoint now);
+  Lookup repeat_lookup(Lookup lookup) const;
   template <typename Visitor>
   void visit_groups(const Visitor& visit) const;
   static const Batch* find_batch(const Batch* batch, const Lookup& lookup);
@@ -98,6 +121,7 @@ class BatchProcessor {
   const Settings& settings_;
   PartitionStore& store_;
   PeerTable& peers_;
+  ShortPath& short_path_;
   RequestExecutor& executor_;
   ReplyWriter& replies_;
   ActivePolicy& policy_;
@@ -109,8 +133,12 @@ class BatchProcessor {
   Fifo<Batch> batches_;
   std::uint32_t request_count_ = 0;
   LookupBatch lookups_;
-  StagingArea<Ipv4Address> ipv4_area_;
-  StagingArea<Ipv6Address> ipv6_area_;
+  /// PartitionStore::get_view_version() of the lookups. Since then, only requests have run, which
+  /// erase no entry.
+  std::uint64_t view_version_ = 0;
+  LookupList hits_;
+  MissList<Ipv4Address> ipv4_misses_;
+  MissList<Ipv6Address> ipv6_misses_;
   std::vector<Verdict> verdicts_;
 };
 

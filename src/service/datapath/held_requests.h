@@ -63,8 +63,12 @@ class HeldRequests {
   /// Moves the requests of `group` to the end of `output`.
   void extract_group(std::uint32_t group, std::vector<HeldRequest>& output) {
     if (const auto found = groups_.find(group); found != groups_.end()) {
-      output.insert(output.end(), found->second.begin(), found->second.end());
       request_count_ -= found->second.size();
+      if (output.empty()) {
+        output = std::move(found->second);  // Saves an allocation.
+      } else {
+        output.insert(output.end(), found->second.begin(), found->second.end());
+      }
       groups_.erase(found);
     }
   }

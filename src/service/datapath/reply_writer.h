@@ -9,6 +9,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "base/fifo.h"
+#include "base/prefetch.h"
 #include "cluster/cluster_state.h"
 #include "cluster/reports.h"
 #include "packet/packet_kind.h"
@@ -62,7 +63,8 @@ class ReplyWriter {
   void add_deferred_reply(const ReplyTarget& target, Verdict verdict) {
     count_verdict(verdict, target.is_counted ? 1 : 0);
     if (Output* output = find_output(target.link)) [[likely]] {
-      *output->deferred_replies.extend_back(1) = {target.batch_id, target.index, verdict};
+      prefetch_line_at<64>(::new (output->deferred_replies.extend_back(1))
+                               DeferredReply{target.batch_id, target.index, verdict});
       queue_output(*output);
     }
   }

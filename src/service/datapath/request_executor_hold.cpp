@@ -8,8 +8,16 @@ bool RequestExecutor::handle_remainders(ByteSpan message, TimePoint now) {
   const FlowHasher& hasher = store_.get_table_context().get_hasher();
   ByteReader reader(message);
   reader.read_value<MessageHeader>();
-  for (const SplitKey& key :
-       reader.read_array<SplitKey>(reader.get_remaining_bytes().size() / sizeof(SplitKey))) {
+  const std::span keys =
+      reader.read_array<SplitKey>(reader.get_remaining_bytes().size() / sizeof(SplitKey));
+  for (const SplitKey& key : keys) {
+    if (unkeyed_.may_have_requests(key.id)) {
+      store_.prefetch_slot(key.id, true, true);
+      store_.prefetch_partition(store_.to_partition(key.id));
+      replicator_.prefetch_write_number(key.id.get_hash());
+    }
+  }
+  for (const SplitKey& key : keys) {
     if (unkeyed_.may_have_requests(key.id)) {
       release_unkeyed_requests(key.id, hasher.restore_key<Ipv6Address>(key.id, &key.remainder),
                                now);
@@ -153,16 +161,13 @@ void RequestExecutor::execute_held_requests(const std::vector<HeldRequest>& requ
       continue;
     }
     const auto execute = [&]<typename Address>(const Request<Address>& request) {
-      Verdict reply{};
       StagedRequest<Address> staged{};
       staged.request = request;
       staged.origin = held.origin;
-      staged.reply = &reply;
       staged.partition = store_.find_partition(store_.to_partition(request.id));
       staged.header = store_.find_header(store_.to_partition(request.id));
       staged.has_key = staged.was_held = true;
-      execute_requests<Address>({&staged, 1}, now);
-      return reply;
+      return execute_request(staged, now);
     };
     // The request must not act any more. An interface card with a slower clock would send a
     // redirected one again, behind the later packets of its connection.

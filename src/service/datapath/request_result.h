@@ -5,8 +5,6 @@
 
 namespace flowring {
 
-inline constexpr Verdict kAdmitted = make_verdict(Action::kAccept, Reason::kNew);
-
 /// Rule 14: an earlier attempt of a re-sent packet may have had an effect that others have seen.
 template <typename Address>
 Verdict make_refusal(const Request<Address>& request, Reason reason) {
@@ -28,13 +26,9 @@ bool keeps_state(const StagedRequest<Address>& staged) {
 template <typename Address>
 WriteResult RequestExecutor::make_result(const StagedRequest<Address>& staged,
                                          TimePoint now) const {
-  WriteResult result =
-      make_write_result(staged.origin.packet_number, staged.slot->value, staged.record_path_id,
-                        staged.decision, policy_.get_rules());
-  result.is_reset = depends_on_local_state(staged.request) ? 1 : 0;
-  result.follows_refusal =
-      replies_.get_refusals().has_refusal_within(state_.get_settings().max_hold, now) ? 1 : 0;
-  return result;
+  return get_write_flags(now).make_result(staged.origin.packet_number, staged.request,
+                                          staged.slot->value, staged.record_path_id,
+                                          staged.decision);
 }
 
 }  // namespace flowring

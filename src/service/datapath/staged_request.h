@@ -11,9 +11,6 @@ template <typename Address>
 struct alignas(16) StagedRequest {
   Request<Address> request;
   RequestOrigin origin;
-  /// Receives a verdict or a redirect, which the caller sends, or kDeferredReply, or
-  /// kRemainderNeededReply.
-  Verdict* reply;
   /// nullptr if the card has no live copy.
   Partition* partition;
   /// That of `partition`, if there is one.
@@ -31,8 +28,6 @@ struct alignas(16) StagedRequest {
   bool was_held;
 
   // Set by the executor.
-  /// The value of `slot` from which `decision` follows.
-  RecordValue decided_value;
   /// Of the entry in `slot`, or 0.
   DevicePathId record_path_id;
   Decision decision;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <set>
 #include <tuple>
 #include <vector>
@@ -14,11 +15,13 @@ class UnkeyedRequests {
  public:
   void add_request(const Ipv6Request& request, const RequestOrigin& origin) {
     requests_.add_request(request.id.get_hash(), {origin, request});
+    ++filter_counts_[get_filter_index(request.id)];
   }
 
   std::size_t get_request_count() const { return requests_.get_request_count(); }
   bool may_have_requests(const FlowId& id) const {
-    return get_request_count() != 0 && has_group(id.get_hash());
+    return get_request_count() != 0 && filter_counts_[get_filter_index(id)] != 0 &&
+           has_group(id.get_hash());
   }
 
   /// Removes the requests of `id`, and returns them with `key`, in arrival order.
@@ -60,6 +63,9 @@ class UnkeyedRequests {
   }
 
  private:
+  static constexpr std::size_t kFilterSize = 1024;
+
+  static std::size_t get_filter_index(const FlowId& id) { return id.get_hash() % kFilterSize; }
   [[gnu::noinline]] bool has_group(FlowHash hash) const { return requests_.has_group(hash); }
   static const FlowId& get_id(const HeldRequest& held) {
     return std::get<Ipv6Request>(held.request).id;
@@ -71,6 +77,8 @@ class UnkeyedRequests {
       const bool is_kept = keeps_waiting(held);
       if (is_kept) {
         requests_.add_request(get_id(held).get_hash(), held);
+      } else {
+        --filter_counts_[get_filter_index(get_id(held))];
       }
       return is_kept;
     });
@@ -78,6 +86,9 @@ class UnkeyedRequests {
 
   /// Grouped by hash.
   HeldRequests requests_;
+  /// The number of requests with each get_filter_index(). A busy card always has some, and each
+  /// write would otherwise search them.
+  std::array<std::uint32_t, kFilterSize> filter_counts_{};
 };
 
 }  // namespace flowring

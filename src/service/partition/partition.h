@@ -98,6 +98,11 @@ struct RemoteCopy {
   TimePoint synchronized_at = TimePoint::min();
 };
 
+/// Requires PartitionHeader::sole_replica. The result has no `synchronized_at`.
+inline RemoteCopy get_sole_replica(const PartitionHeader& header) {
+  return {header.sole_replica, true, header.replica_version};
+}
+
 using RemoteCopies = boost::container::static_vector<RemoteCopy, 2>;
 
 /// A partition of which this card holds a live copy.

@@ -42,6 +42,8 @@ constexpr bool is_assigned_owner(PartitionRole role) {
 /// headers of a card are a dense array, so that a write loads one cache line of its partition, from
 /// one of few pages. See journal/short-write-path.md.
 struct alignas(kCacheLineSize) PartitionHeader {
+  bool has_ordinary_replica() const { return sole_replica != kNoPeer && !is_repairing; }
+
   // Writes change these.
   /// IPv4, then IPv6.
   std::array<TableLoad, 2> table_loads;

@@ -148,7 +148,7 @@ class PartitionStore {
   template <typename Visitor>
   void visit_remote_copies(const PartitionHeader& header, const Visitor& visit) const {
     if (header.sole_replica != kNoPeer) [[likely]] {
-      visit(RemoteCopy{header.sole_replica, true, header.replica_version});
+      visit(get_sole_replica(header));
     } else {
       std::ranges::for_each(get_partition(header).get_remote_copies(), visit);
     }
@@ -185,11 +185,19 @@ class PartitionStore {
     if (has_entry) {
       change.add_counts(get_record_counts(slot.value.state), -1);
     }
+    add_record_counts(header, change, header.role);
+    return has_entry ? slot : insert_key(header, is_ipv6, slot, id, remainder);
+  }
+
+  // The steps of prepare_entry().
+  /// `role` is that of `header`.
+  void add_record_counts(PartitionHeader& header, PartitionRecordCounts change,
+                         PartitionRole role) {
     header.counts.add_counts(change);
-    get_role_counts(header.role).add_counts(change);
-    if (has_entry) {
-      return slot;
-    }
+    get_role_counts(role).add_counts(change);
+  }
+  Slot& insert_key(PartitionHeader& header, bool is_ipv6, Slot& slot, const FlowId& id,
+                   const KeyRemainder* remainder) {
     const TableView& view = views_[get_table_index(get_partition_id(header), is_ipv6)];
     TableLoad& load = header.table_loads[static_cast<std::size_t>(is_ipv6)];
     Slot* empty_slot = &slot;

@@ -14,7 +14,8 @@ bool OutputCommit::defer_verdict(const PartitionHeader& header, const ReplyTarge
   if (peer == kNoPeer) {
     return false;
   }
-  add_verdict(peer, header, target, ring_version, write_number, verdict);
+  add_verdict(peer, header, target, ring_version, write_number, verdict,
+              header.sole_replica == kNoPeer);
   Queue& queue = queues_[peer];
   if (const std::span verdicts = queue.ordered.get_values();
       verdicts.size() > 1 && verdicts[verdicts.size() - 2].write_number > write_number) {
