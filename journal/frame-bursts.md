@@ -59,6 +59,9 @@ for complete frames only, or a vector one, would be a second copy of the logic.
 ## The bridge and replay
 
 The bridge calls `parse_burst()` itself and submits descriptors, since it hashes them to keep each flow's order. It already did so in batches.
+Clearing its array of frames for each burst had 20% of the samples of `submit_burst()`, and a stalled copy 5%; both are gone, which was not timed.
+Its target, 80% of `testpmd`, was **not measured** and is probably missed: the memif driver, which is all that `testpmd` runs, had 46 to 47% of a bridge thread's samples.
+Those runs, at 1.4 and 2.2 M frames/s on shared CPUs, include idle polling.
 
 `replay` decides by a packet's descriptor when to submit it, and has discarded the frame by then. It keeps the single call, which is 8% of its samples with the clock.
 5 M TCP packets took 1.06 to 1.18 s, against 1.38 to 1.64 s before and 1.21 to 1.62 s for 09ed483 (three runs each, not alternated).

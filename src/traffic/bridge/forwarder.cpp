@@ -200,15 +200,18 @@ void Forwarder::order_fragments(PendingFrames::FrameId id, PendingFrames::Direct
 [[gnu::flatten]] std::size_t Forwarder::submit_burst(std::uint32_t queue_index) {
   QueueState& state = queues_[queue_index];
   connection_.get_client().select_device_path(path_indexes_[state.device_index]);
-  std::array<Frame, kBurstSize> frames;
+  const std::span<Frame, kBurstSize> frames = received_frames_;
   const std::size_t frame_count = state.queue->receive_frames(frames, state.counts);
+  if (frame_count == 0) {
+    return 0;
+  }
   static_assert(kBurstSize <= kMaxBurstFrameCount);
   parse_burst<Frame>(
       {frames.data(), frame_count}, segment_ends_,
       [&](const Frame& frame) {
         LinkPayload payload = find_payload(frame.bytes, options_.classifier);
-        payload.checksum_mode = get_checksum_mode(frame);
-        return payload;
+        return LinkPayload{payload.bytes, payload.ether_type, payload.zone,
+                           get_checksum_mode(frame)};
       },
       [&](auto descriptors, std::uint64_t frame_mask) {
         submit_plain_frames(descriptors, frames.data(), frame_mask, queue_index);

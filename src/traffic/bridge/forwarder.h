@@ -79,6 +79,8 @@ class alignas(64) Forwarder {
   /// By the FrameId of a fragment: the flow of a first one, and otherwise kNoFlow, which is 0.
   std::vector<PendingFrames::DirectionHash> fragment_hashes_;
   SegmentEndCache segment_ends_;
+  /// A local array would be cleared for each burst.
+  std::array<Frame, kBurstSize> received_frames_{};
   std::vector<ResultGroup> results_;
   std::atomic<Duration> busy_time_{};
   std::atomic<std::size_t> pending_frame_count_ = 0;
