@@ -12,6 +12,10 @@ family also started a new run of packet ids, so verdicts returned in groups of t
 then goes through `parse_plain_packet()` into an array of descriptors. Any other frame ends the array and takes the general
 parser, so each family keeps its order; no connection has both. The client and the bridge share this function.
 
+Since a burst is not taken in order, back-pressure is decided once, before it. The first version still tested each general frame and asserted that there was room,
+at two batches a frame. An independent review made that fail: a fragment that completes a shared datagram takes up to five. The limit on batches only bounds memory,
+so an admitted burst now may exceed it (`fragments_that_take_several_batches_get_back_pressure`).
+
 A run of a batch now has an id mask, and one `pdep` turns a verdict's mask into that of the caller's ids.
 
 A single frame reads `CLOCK_MONOTONIC_COARSE` (5.6 ns), and the real clock only when that has changed or after a poll.

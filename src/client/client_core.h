@@ -71,12 +71,20 @@ class ClientCore final : public StateMachine,
   std::size_t submit(std::size_t ingress_index, std::span<const Descriptor<Address>> descriptors,
                      std::uint64_t first_packet_id, TimePoint now);
   bool submit(std::size_t ingress_index, const ParsedPacket& packet, std::uint64_t packet_id,
-              TimePoint now);
-  /// Takes 1 to 64 descriptors. Requires that they are at most get_free_count().
+              TimePoint now) {
+    if (!has_room()) {
+      return false;
+    }
+    submit_packet(ingress_index, packet, packet_id, now);
+    return true;
+  }
+  /// These two refuse nothing. submit_batch() takes 1 to 64 descriptors.
+  void submit_packet(std::size_t ingress_index, const ParsedPacket& packet, std::uint64_t packet_id,
+                     TimePoint now);
   template <typename Address>
   void submit_batch(std::size_t ingress_index, std::span<const Descriptor<Address>> descriptors,
                     PacketIds ids, TimePoint now);
-  /// Returns how many further packets of any kind the client is certain to take.
+  /// Returns how many further packets the caller may pass to those.
   std::size_t get_free_count() const;
 
   /// The application should keep polling until this time, which is at most a suspicion timeout
@@ -100,7 +108,7 @@ class ClientCore final : public StateMachine,
 
  private:
   static constexpr std::uint32_t kNoBatch = UINT32_MAX;
-  /// Bounds the memory of batches that hold few packets each.
+  /// Bounds the memory of batches that hold few packets each. One burst of fragments can exceed it.
   static constexpr std::size_t kMaxBatchCount = std::size_t{1} << 18U;
 
   /// An ordered stream of batches. It moves to another card only when none of its packets can be

@@ -2,26 +2,26 @@
 
 #include <algorithm>
 
-#include "base/check.h"
 #include "packet/frame_burst.h"
 
 namespace flowring {
 
-[[gnu::noinline]] bool FrameSubmitter::submit_frame(std::size_t ingress_index,
-                                                    const RawFrame& frame, std::uint64_t packet_id,
-                                                    TimePoint now) {
+inline ParsedPacket FrameSubmitter::parse_frame(const RawFrame& frame) {
   // Loading the span whole would stall on the caller's two stores (journal/packet-parser.md).
   const std::byte* data = frame.bytes.data();
   asm("" : "+r"(data));
-  return core_.submit(ingress_index,
-                      parse_packet({.link_type = frame.link_type,
-                                    .bytes = {data, frame.bytes.size()},
-                                    .original_length = frame.original_length,
-                                    .zone = frame.zone,
-                                    .is_routed = frame.is_routed,
-                                    .checksum_mode = get_checksum_mode(),
-                                    .segment_ends = &segment_ends_}),
-                      packet_id, now);
+  return parse_packet({.link_type = frame.link_type,
+                       .bytes = {data, frame.bytes.size()},
+                       .original_length = frame.original_length,
+                       .zone = frame.zone,
+                       .is_routed = frame.is_routed,
+                       .checksum_mode = get_checksum_mode(),
+                       .segment_ends = &segment_ends_});
+}
+
+bool FrameSubmitter::submit_frame(std::size_t ingress_index, const RawFrame& frame,
+                                  std::uint64_t packet_id, TimePoint now) {
+  return core_.submit(ingress_index, parse_frame(frame), packet_id, now);
 }
 
 std::size_t FrameSubmitter::submit_frames(std::size_t ingress_index,
@@ -47,7 +47,7 @@ std::size_t FrameSubmitter::submit_frames(std::size_t ingress_index,
     core_.submit_batch<Address>(ingress_index, descriptors, {first_packet_id, frame_mask}, now);
   };
   parse_burst(frames, segment_ends_, find_payload, submit_plain_frames, [&](std::size_t index) {
-    FLOWRING_CHECK(submit_frame(ingress_index, frames[index], first_packet_id + index, now));
+    core_.submit_packet(ingress_index, parse_frame(frames[index]), first_packet_id + index, now);
   });
 }
 

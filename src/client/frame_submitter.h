@@ -27,7 +27,8 @@ class FrameSubmitter {
                             std::uint64_t first_packet_id, TimePoint now);
 
  private:
-  /// Requires room for all `frames`, which are at most kMaxBurstFrameCount.
+  ParsedPacket parse_frame(const RawFrame& frame);
+  /// Takes all `frames`, which are at most kMaxBurstFrameCount.
   void submit_burst(std::size_t ingress_index, std::span<const RawFrame> frames,
                     std::uint64_t first_packet_id, TimePoint now);
 

@@ -27,8 +27,9 @@ MATCHER_P2(IsAttempt, packet_id, is_resent, "") {
 /// A ClientCore that is connected to two interface cards, which the test plays.
 class ClientCoreTest : public testing::Test {
  protected:
-  explicit ClientCoreTest(const std::string& preferred_host = "")
-      : core({{{"seed", "127.0.0.1", 9}}, kMaxPendingCount, preferred_host}, sink) {
+  explicit ClientCoreTest(const std::string& preferred_host = "",
+                          std::size_t max_pending_count = kMaxPendingCount)
+      : core({{{"seed", "127.0.0.1", 9}}, max_pending_count, preferred_host}, sink) {
     core.handle_peer_event({PeerEvent::Kind::kDiscovered, kCardA, {}}, now);
     receive_packets(kCardA);
     receive_packets(kCardB);

@@ -14,6 +14,8 @@ using namespace test_packets;
 
 class FrameSubmitterTest : public ClientCoreTest {
  protected:
+  using ClientCoreTest::ClientCoreTest;
+
   /// The source port of packet i is i.
   void add_packet(bool is_ipv6, std::uint8_t hop_limit = 64) {
     const Bytes header = make_udp_header(packets.size(), 443);
@@ -102,6 +104,39 @@ TEST_F(FrameSubmitterTest, takes_a_prefix_at_the_pending_limit) {
   ASSERT_EQ(results.size(), kMaxPendingCount);
   EXPECT_EQ(results.rbegin()->first, kFirstId + kMaxPendingCount - 1);
   EXPECT_EQ(submit_packets(kMaxPendingCount, 10), 10);
+}
+
+class FrameSubmitterBacklogTest : public FrameSubmitterTest {
+ protected:
+  FrameSubmitterBacklogTest() : FrameSubmitterTest("", 1'000'000) {}
+};
+
+TEST_F(FrameSubmitterBacklogTest, fragments_that_take_several_batches_get_back_pressure) {
+  constexpr std::uint16_t kDatagramCount = 1000;
+  for (const bool is_first : {true, false}) {
+    for (std::uint16_t id = 0; id < kDatagramCount; ++id) {
+      packets.push_back(make_ip_packet<Ipv4Address>(
+          {.fragment_id = id,
+           .fragment_offset = static_cast<std::uint16_t>(is_first ? 0 : 8),
+           .has_more_fragments = is_first},
+          make_udp_header(id, 443, 16)));
+    }
+  }
+  ASSERT_EQ(submit_packets(0, kDatagramCount), kDatagramCount);
+  send_keep_alives(kCardA, 300ms);
+  // Each ICMP error reserves a batch.
+  const ParsedPacket error = parse_bytes(make_ip_packet<Ipv4Address>(
+      {.protocol = 1, .source_host = 2, .destination_host = 1},
+      join_bytes(
+          {{3, 0, 0, 0, 0, 0, 0, 0}, make_ip_packet<Ipv4Address>({}, make_udp_header(1, 443))})));
+  while (core.get_free_count() > kDatagramCount / 2) {
+    ASSERT_TRUE(core.submit(0, error, 0, now));
+  }
+  const std::size_t pending_count = core.get_pending_count();
+  const std::size_t taken_count = submit_packets(kDatagramCount, kDatagramCount);
+  EXPECT_THAT(taken_count, testing::AllOf(testing::Gt(0), testing::Lt(kDatagramCount / 2)));
+  EXPECT_EQ(core.get_pending_count(), pending_count + taken_count);
+  EXPECT_EQ(core.get_free_count(), 0);
 }
 
 TEST(SubmissionClock, follows_a_pause_and_a_poll) {
