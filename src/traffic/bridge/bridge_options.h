@@ -30,12 +30,17 @@ struct BridgeOptions {
   std::array<std::uint32_t, 2> device_groups = {1, 2};
   /// With packet sockets, for each direction. A DPDK thread serves both.
   std::size_t thread_count = 1;
-  /// If not empty, each thread has one of these CPUs to itself, and never sleeps.
+  /// If not empty, each thread has one of these CPUs to itself, and never sleeps. That saves the
+  /// 50 us between polls, but keeps the CPUs busy, so set it only if they are spare. The figures of
+  /// journal/bridge-speed.md use it.
   std::vector<int> cpus;
   /// The limit, for each thread, on frames that await a verdict.
   std::size_t buffer_bytes = 64'000'000;
   bool propagates_link_state = false;
   Steering steering = Steering::kStandalone;
+  /// Forwards over ten times as many frames per core. Off because it takes the devices from the
+  /// kernel and needs drivers and memory; use it above 250,000 frames/s for each thread. See
+  /// journal/bridge-speed.md.
   bool uses_dpdk = false;
   DpdkOptions dpdk;
   ClassifierOptions classifier;
