@@ -105,6 +105,14 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "A service card's table is nearly full."}
 
+      - alert: FlowringCapacityLow
+        expr: >
+          max by (job, kind) (flowring_health_problem{
+            kind=~"capacity_limited_by_memory|survivors_lack_capacity"})
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "The capacity leaves too little for a failure: {{ $labels.kind }}."}
+
       - alert: FlowringQuotaNearlyFull
         expr: max by (job) (flowring_health_problem{kind="quota_nearly_full"})
         for: 5m

@@ -47,6 +47,8 @@ tests:
         values: _x11 1+0x20
       - series: flowring_health_problem{kind="table_nearly_full"}
         values: _x11 1+0x20
+      - series: flowring_health_problem{kind="survivors_lack_capacity",failure_domain="east"}
+        values: _x11 1+0x20
       - series: flowring_health_problem{kind="quota_nearly_full"}
         values: _x11 1+0x20
       - series: flowring_health_problem{kind="hot_connection"}
@@ -120,6 +122,12 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning}
             exp_annotations: {summary: "A service card's table is nearly full."}
+      - alertname: FlowringCapacityLow
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: {severity: warning, kind: survivors_lack_capacity}
+            exp_annotations:
+              summary: "The capacity leaves too little for a failure: survivors_lack_capacity."
       - alertname: FlowringQuotaNearlyFull
         eval_time: 25m
         exp_alerts:

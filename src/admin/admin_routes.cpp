@@ -6,6 +6,7 @@
 #include <limits>
 #include <nlohmann/json.hpp>
 
+#include "admin/capacity_routes.h"
 #include "admin/http_error.h"
 #include "admin/monitoring/wait_reason.h"
 #include "admin/policy_routes.h"
@@ -20,21 +21,6 @@ constexpr std::uint32_t kDefaultTimeoutSeconds = 60;
 constexpr std::uint32_t kMaxTimeoutSeconds = 3600;
 constexpr std::uint32_t kMaxAllocationCount = 4096;
 constexpr std::size_t kMaxJsonBytes = std::size_t{1} << 20U;
-
-/// Limits the depth, because copying or printing a JSON value is recursive.
-json parse_body(const HttpRequest& request) {
-  if (request.body.size() > kMaxJsonBytes) {
-    throw HttpError(kHttpContentTooLarge,
-                    fmt::format("the request body exceeds {} bytes", kMaxJsonBytes));
-  }
-  json body =
-      json::parse(request.body, [](int depth, json::parse_event_t /*event*/, json& /*value*/) {
-        if (depth > 4) throw std::invalid_argument("the request body is nested too deeply");
-        return true;
-      });
-  if (!body.is_object()) throw std::invalid_argument("the request body must be a JSON object");
-  return body;
-}
 
 std::uint32_t parse_integer(std::string_view name, const json& value,
                             std::uint32_t max_value = std::numeric_limits<std::uint32_t>::max()) {
@@ -264,6 +250,21 @@ json get_etcd_wait(AdminBackend& backend, const HttpRequest& request) {
 
 }  // namespace
 
+/// Limits the depth, because copying or printing a JSON value is recursive.
+json parse_body(const HttpRequest& request) {
+  if (request.body.size() > kMaxJsonBytes) {
+    throw HttpError(kHttpContentTooLarge,
+                    fmt::format("the request body exceeds {} bytes", kMaxJsonBytes));
+  }
+  json body =
+      json::parse(request.body, [](int depth, json::parse_event_t /*event*/, json& /*value*/) {
+        if (depth > 4) throw std::invalid_argument("the request body is nested too deeply");
+        return true;
+      });
+  if (!body.is_object()) throw std::invalid_argument("the request body must be a JSON object");
+  return body;
+}
+
 Duration get_timeout(const HttpRequest& request) {
   const std::string text =
       request.get_parameter("timeout_s", std::to_string(kDefaultTimeoutSeconds));
@@ -342,6 +343,9 @@ void add_admin_routes(HttpRoutes& routes, AdminBackend& backend) {
   routes["POST /v1/settings/raise"] = make_handler(set_settings<true>);
   routes["GET /v1/upgrade"] = make_handler(get_upgrade_status);
   routes["POST /v1/upgrade/finalize"] = make_handler(finalize_upgrade);
+  routes["GET /v1/capacity"] = make_handler(get_capacity);
+  routes["POST /v1/capacity"] = make_handler(set_capacity);
+  routes["POST /v1/capacity/check-addition"] = make_handler(check_card_addition);
   routes["POST /v1/bridges/report"] = make_handler(store_bridge_report);
   routes["POST /v1/bridges/remove"] = make_handler(remove_bridge_report);
   routes["POST /v1/cards/allocate"] = make_handler(allocate_card_ids);

@@ -10,6 +10,9 @@ namespace flowring {
 /// Adds the routes of docs/http-api.md.
 void add_admin_routes(HttpRoutes& routes, AdminBackend& backend);
 
+/// Returns the request's JSON object. Throws if the body is not one.
+nlohmann::json parse_body(const HttpRequest& request);
+
 /// Returns the request's `timeout_s`.
 Duration get_timeout(const HttpRequest& request);
 

@@ -57,7 +57,9 @@ void to_json(json& output, const Member& member) {
                  {"replaces_lost_card", member.replaces_lost_card}});
   output.update(member.protocols);
   if (member.role == MemberRole::kServiceCard) {
-    output.update({{"weight", member.weight}, {"record_limit", member.record_limit}});
+    output.update({{"weight", member.weight},
+                   {"record_limit", member.record_limit},
+                   {"configured_record_limit", member.get_configured_record_limit()}});
   }
 }
 
@@ -129,6 +131,8 @@ void to_json(json& output, const ClusterStatus& status) {
             {"store_available", status.is_store_available},
             {"store_problem", status.store_problem},
             {"connection_count", status.connection_count},
+            {"capacity", status.capacity.capacity},
+            {"configured_capacity", status.capacity.configured_capacity},
             {"uncounted_partition_count", status.uncounted_partition_count},
             {"degraded_partition_count", status.degraded_partition_count},
             {"lost_partition_count", status.lost_partition_count},

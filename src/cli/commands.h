@@ -17,6 +17,7 @@ void register_status_command(CLI::App& app, GlobalOptions& options);
 void register_card_command(CLI::App& app, GlobalOptions& options);
 void register_policy_command(CLI::App& app, GlobalOptions& options);
 void register_settings_command(CLI::App& app, GlobalOptions& options);
+void register_capacity_command(CLI::App& app, GlobalOptions& options);
 void register_restart_command(CLI::App& app, GlobalOptions& options);
 void register_upgrade_command(CLI::App& app, GlobalOptions& options);
 void register_dashboard_command(CLI::App& app, GlobalOptions& options);

@@ -176,7 +176,7 @@ void register_up_command(CLI::App& app, GlobalOptions& options) {
       .add_option("--capacity", cluster.capacity,
                   "Connections to hold with one card down, such as 150M")
       ->transform(expand_count)
-      ->check(CLI::Range(std::uint64_t{1}, std::uint64_t{1'000'000'000'000}).description(""));
+      ->check(CLI::Range(std::uint64_t{1}, kMaxCapacity).description(""));
   command.add_option("--policy", arguments->policy_path,
                      "An nftables file (default: the stored or the example policy)");
   add_store_options(command, cluster.store);

@@ -99,13 +99,21 @@ void print_events(const json& events) {
   print_table(rows);
 }
 
+std::string format_capacity(const json& status) {
+  const auto capacity = status.value("capacity", std::uint64_t{0});
+  return capacity == 0 ? ""
+                       : fmt::format("capacity: {} ({:.0f}% used)\n", capacity,
+                                     100 * status.value("connection_count", 0.0) /
+                                         static_cast<double>(capacity));
+}
+
 void print_status(const json& status) {
   // During an upgrade, the controller can be of release 0.1.0.
   if (status.contains("health")) print_health(status.at("health"));
   const int total_count = status.value("rebalance_partition_count", 0);
   const int uncounted_count = status.value("uncounted_partition_count", 0);
   fmt::print(
-      "ring version: {}{}\nconnections: {}{}\n"
+      "ring version: {}{}\nconnections: {}{}\n{}"
       "partitions: {} degraded, {} lost, {} moving{}, {} on one host, {} in one failure domain\n",
       format_field(status, "ring_version"),
       status.value("rebalancing", false) ? " (rebalancing)" : "",
@@ -114,7 +122,7 @@ void print_status(const json& status) {
           ? ""
           : fmt::format(" (incomplete: {} partitions have no reachable, complete owner)",
                         uncounted_count),
-      format_field(status, "degraded_partition_count"),
+      format_capacity(status), format_field(status, "degraded_partition_count"),
       format_field(status, "lost_partition_count"), format_field(status, "moving_partition_count"),
       total_count == 0 ? "" : fmt::format(" of {}", total_count),
       format_field(status, "same_host_partition_count"),

@@ -13,6 +13,7 @@
 #include "base/device_path.h"
 #include "base/device_path_id.h"
 #include "cluster/assignment_table.h"
+#include "cluster/capacity_setting.h"
 #include "cluster/command_history.h"
 #include "cluster/member_table.h"
 #include "cluster/settings.h"
@@ -154,6 +155,7 @@ class ClusterState {
   const EntryAnnotation& get_annotation() const { return annotation_; }
 
   const Settings& get_settings() const { return settings_; }
+  const CapacitySetting& get_capacity() const { return capacity_; }
   const VersionedPolicy& get_active_policy() const { return active_policy_; }
   const VersionedPolicy& get_staged_policy() const { return staged_policy_; }
   const VersionedPolicy& get_latest_policy() const {
@@ -202,6 +204,7 @@ class ClusterState {
   std::vector<Token> tokens_;
   std::uint64_t ring_input_hash_ = 0;
   Settings settings_;
+  CapacitySetting capacity_;
   VersionedPolicy active_policy_;
   VersionedPolicy staged_policy_;
   std::vector<DevicePath> device_paths_{kUnnamedDevicePath};

@@ -12,7 +12,8 @@ bool EntryBuilder::is_empty() const {
   return !start_generation_ && updated_nodes_.empty() && removed_nodes_.empty() && steps_.empty() &&
          added_device_paths_.empty() && !tokens_ && !settings_ && !staged_policy_ &&
          !activates_policy_ && !discards_staged_policy_ && commands_.empty() &&
-         highest_reserved_card_id_ == 0 && protocol_version_ == state_.get_protocol_version();
+         highest_reserved_card_id_ == 0 && !capacity_ &&
+         protocol_version_ == state_.get_protocol_version();
 }
 
 void EntryBuilder::start_cluster(std::uint64_t generation, std::uint32_t partition_count,
@@ -159,6 +160,9 @@ std::string EntryBuilder::serialize_entry(const EntryAnnotation& annotation) con
   }
   if (settings_) {
     *entry.mutable_settings() = encode_settings(*settings_, protocol_version_);
+  }
+  if (capacity_) {
+    *entry.mutable_capacity() = encode_capacity(*capacity_);
   }
   if (staged_policy_) {
     const auto& active_text = state_.get_active_policy().text;

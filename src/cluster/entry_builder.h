@@ -43,6 +43,9 @@ class EntryBuilder {
   /// Requires that `version` is not below the active one, and that every live member supports it.
   void activate_protocol_version(ProtocolVersion version);
   void set_settings(const Settings& settings) { settings_ = settings; }
+  void set_capacity(const CapacitySetting& capacity) { capacity_ = capacity; }
+  /// Returns the setting after this entry.
+  CapacitySetting get_capacity() const { return capacity_.value_or(state_.get_capacity()); }
   void stage_policy(std::string text, StoredSets sets = {}) {
     staged_policy_ = std::move(text);
     staged_sets_ = std::move(sets);
@@ -77,6 +80,7 @@ class EntryBuilder {
   std::optional<std::vector<Token>> tokens_;
   std::uint64_t ring_input_hash_ = 0;
   std::optional<Settings> settings_;
+  std::optional<CapacitySetting> capacity_;
   std::optional<std::string> staged_policy_;
   StoredSets staged_sets_;
   bool activates_policy_ = false;

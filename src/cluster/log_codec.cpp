@@ -83,6 +83,8 @@ proto::Member encode_member(const Member& member) {
   message.set_suspicion_cause(static_cast<std::uint32_t>(member.suspicion_cause));
   message.set_failure_domain(member.failure_domain);
   *message.mutable_protocols() = encode_protocol_range(member.protocols);
+  message.set_configured_record_limit(member.configured_record_limit);
+  message.set_host_memory_bytes(member.host_memory_bytes);
   return message;
 }
 
@@ -121,7 +123,20 @@ Member decode_member(const proto::Member& message) {
       .suspicion_cause = static_cast<SuspicionCause>(message.suspicion_cause()),
       .failure_domain = message.failure_domain(),
       .protocols = decode_protocol_range(message.protocols()),
+      .configured_record_limit = message.configured_record_limit(),
+      .host_memory_bytes = message.host_memory_bytes(),
   };
+}
+
+proto::Capacity encode_capacity(const CapacitySetting& setting) {
+  proto::Capacity message;
+  message.set_connection_count(setting.connection_count);
+  message.set_unit_record_limit(setting.unit_record_limit);
+  return message;
+}
+
+CapacitySetting decode_capacity(const proto::Capacity& message) {
+  return {message.connection_count(), message.unit_record_limit()};
 }
 
 proto::EntryAnnotation encode_annotation(const EntryAnnotation& annotation) {

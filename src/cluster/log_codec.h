@@ -30,6 +30,9 @@ ProtocolRange decode_protocol_range(const proto::ProtocolRange& message);
 proto::Member encode_member(const Member& member);
 Member decode_member(const proto::Member& message);
 
+proto::Capacity encode_capacity(const CapacitySetting& setting);
+CapacitySetting decode_capacity(const proto::Capacity& message);
+
 proto::EntryAnnotation encode_annotation(const EntryAnnotation& annotation);
 EntryAnnotation decode_annotation(const proto::EntryAnnotation& message);
 

@@ -66,7 +66,14 @@ struct Member {
   std::string failure_domain = {};
   /// Those of its release. Both are 0 if a release up to 0.3.0 wrote the entry.
   ProtocolRange protocols = {};
+  /// If not 0, the record limit that the card would have if every host had enough memory.
+  std::uint64_t configured_record_limit = 0;
+  /// The memory for all cards of a service card's host, or 0 if it is unknown.
+  std::uint64_t host_memory_bytes = 0;
 
+  std::uint64_t get_configured_record_limit() const {
+    return configured_record_limit != 0 ? configured_record_limit : record_limit;
+  }
   const std::string& get_failure_domain() const {
     return failure_domain.empty() ? address.host : failure_domain;
   }

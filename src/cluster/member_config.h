@@ -34,6 +34,8 @@ struct MemberConfig {
   /// If not 0, the start whose options this process has. No other admits it.
   std::uint64_t expected_generation = 0;
   ProtocolRange protocols = get_supported_protocols();
+  /// The memory that the host had available when the process started, or 0.
+  std::uint64_t host_memory_bytes = 0;
 };
 
 /// Returns the active member that `config` describes.
@@ -42,6 +44,7 @@ inline Member make_member(const MemberConfig& config) {
                 config.pid,     config.weight,  config.record_limit};
   member.failure_domain = config.failure_domain;
   member.protocols = config.protocols;
+  member.host_memory_bytes = config.host_memory_bytes;
   return member;
 }
 

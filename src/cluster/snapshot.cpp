@@ -208,6 +208,7 @@ std::string ClusterState::serialize_snapshot() const {
   // These fields are optional, so as the last ones they would hide a truncation.
   proto::Snapshot prefix;
   *prefix.mutable_annotation() = encode_annotation(annotation_);
+  *prefix.mutable_capacity() = encode_capacity(capacity_);
   prefix.set_highest_card_id(highest_card_id_);
   prefix.set_protocol_version(protocol_version_);
   prefix.set_protocol_activation_version(protocol_activation_version_);
@@ -270,6 +271,7 @@ StateChange ClusterState::apply_snapshot(std::string_view snapshot_bytes,
   state.tokens_ = decode_ring_change(snapshot.ring(), {});
   state.ring_input_hash_ = snapshot.ring().input_hash();
   state.settings_ = decode_settings(snapshot.settings());
+  state.capacity_ = decode_capacity(snapshot.capacity());
   state.active_policy_ = decode_policy(snapshot.active_policy());
   if (check_activation) {
     check_activation(state.active_policy_.sets);

@@ -19,6 +19,7 @@
 #include "controller/log/id_reservations.h"
 #include "controller/membership/embedded_membership.h"
 #include "controller/membership/failure_domains.h"
+#include "controller/membership/record_limits.h"
 
 namespace flowring {
 namespace {
@@ -333,6 +334,7 @@ class Controller::Implementation {
     if (change.has_member_change) {
       peers_.handle_member_change();
       membership_.handle_member_change(now);
+      record_limit_keeper_.handle_member_change();
       rebalancer_.get_report_queue().handle_member_change();
     }
     rebalancer_.handle_state_change(change);
@@ -477,6 +479,7 @@ class Controller::Implementation {
     device_path_requests_.add_changes(builder);
     add_pickup_end(builder, now);
     membership_.admit_joiners(builder, now);
+    record_limit_keeper_.add_changes(builder, rebalancer_.is_rebalancing());
     membership_.remove_unused_members(rebalancer_.get_summary(), builder, now);
     // The sweep of a degraded partition can wait for a card that never returns. And
     // `flowring down` fails if its drain makes no progress.
@@ -510,6 +513,7 @@ class Controller::Implementation {
   IdReservations id_reservations_{config_, state_, peers_, listener_};
   Election election_{config_.member, state_, peers_};
   Membership membership_{state_, peers_};
+  RecordLimitKeeper record_limit_keeper_;
   EmbeddedMembership embedded_membership_{state_, peers_};
   RingManager ring_manager_{state_, listener_};
   Rebalancer rebalancer_{state_, peers_, ring_manager_};

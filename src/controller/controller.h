@@ -51,6 +51,9 @@ struct ControllerConfig {
   // Applied once per `start_generation`, over the stored or initial values.
   std::optional<PolicySource> policy_override;
   SettingValues setting_overrides;
+  /// See add_start_capacity().
+  std::uint64_t capacity = 0;
+  bool replaces_capacity = false;
 
   /// The number of entries between snapshots.
   std::uint32_t snapshot_interval = 1024;

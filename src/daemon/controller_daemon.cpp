@@ -125,6 +125,8 @@ class ControllerDaemon final : public AdminBackend, private Controller::Listener
       config.policy_override = check_policy_override(*bootstrap_files_.policy_text, options);
     }
     config.setting_overrides = options.settings;
+    config.capacity = options.capacity;
+    config.replaces_capacity = options.replaces_capacity;
     config.read_process_state = ProcessStateSampler(config.member.address.host);
     config.read_unix_time_ms = [] {
       return std::chrono::system_clock::now().time_since_epoch() / std::chrono::milliseconds(1);

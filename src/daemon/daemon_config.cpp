@@ -8,6 +8,7 @@
 
 #include "base/text_file.h"
 #include "base/toml_text.h"
+#include "cluster/capacity_setting.h"
 #include "daemon/config_table.h"
 #include "transport/transport_config.h"
 
@@ -59,6 +60,8 @@ void visit_controller_options(Table& table, ControllerOptions& options) {
   table.visit_value("initial_service_card_count", options.initial_service_card_count,
                     kMinServiceCardCount, kMaxCardId);
   table.visit_value("first_allocated_id", options.first_allocated_id, 1, kMaxCardId);
+  table.visit_value("capacity", options.capacity, 0, kMaxCapacity);
+  table.visit_value("replaces_capacity", options.replaces_capacity);
   table.visit_value("policy_file", options.policy_file);
   table.visit_value("initial_settings", options.initial_settings);
   table.visit_value("settings", options.settings);

@@ -37,6 +37,8 @@ struct ControllerOptions {
   std::string policy_file;
   SettingValues initial_settings;
   SettingValues settings;
+  std::uint64_t capacity = 0;
+  bool replaces_capacity = false;
 };
 
 /// A daemon's configuration file. The fields are the keys of docs/configuration.md.

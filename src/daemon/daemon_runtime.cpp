@@ -77,6 +77,9 @@ MemberConfig DaemonRuntime::make_member_config() {
   member.failure_domain = config_.failure_domain;
   member.weight = config_.weight;
   member.record_limit = config_.role == MemberRole::kServiceCard ? config_.record_limit : 0;
+  if (config_.role == MemberRole::kServiceCard) {
+    member.host_memory_bytes = host_memory_.read_memory().available_bytes;
+  }
   member.controller_addresses = config_.controllers;
   member.min_start_settings = config_.min_start_settings;
   member.is_restart = config_.is_restart && config_.role != MemberRole::kController;
@@ -129,6 +132,15 @@ void DaemonRuntime::fill_process_statistics(CardStatistics& statistics) {
     statistics.counters["stall_move_count"] = placement_ ? placement_->get_stall_move_count() : 0;
     statistics.counters.merge(transport_.get_counters());
     statistics.gauges.merge(transport_.get_gauges());
+    statistics.gauges["private_bytes"] = read_private_bytes(::getpid());
+    if (config_.role == MemberRole::kServiceCard) {
+      const HostMemory memory = host_memory_.read_memory();
+      statistics.gauges["host_available_bytes"] = memory.available_bytes;
+      // A version 1 cgroup without a limit has nearly INT64_MAX.
+      if (memory.limit_bytes < INT64_MAX / 2) {
+        statistics.gauges["host_limit_bytes"] = memory.limit_bytes;
+      }
+    }
     // A supervisor and its guard restart each other.
     const auto names_running_process = [](const std::string& path) {
       return is_running(read_pid_file(path));

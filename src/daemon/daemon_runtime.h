@@ -7,6 +7,7 @@
 #include "daemon/cpu_placement.h"
 #include "daemon/cpu_wait_meter.h"
 #include "daemon/daemon_config.h"
+#include "daemon/host_memory.h"
 #include "transport/duty_cycle.h"
 
 namespace flowring {
@@ -43,6 +44,7 @@ class DaemonRuntime {
   ClusterKey key_;
   NodeId node_id_;
   Transport transport_;
+  HostMemoryReader host_memory_;
   std::optional<DutyCycle> duty_cycle_;
   std::optional<CpuPlacement> placement_;
   std::optional<CpuWaitMeter> cpu_wait_meter_;

@@ -92,6 +92,9 @@ class ServiceCard::Implementation final : public MemberAgent::Listener {
       if (!peers_.has_session_fences(now)) {
         fenced_cards_.remove_dead_members();
       }
+      if (const Member* self = state_.find_member(agent_.get_config().node_id)) {
+        store_.set_record_limit(self->record_limit);
+      }
       resizer_.handle_member_change(state_.get_members());
       admission_.update_capacity(state_.get_members(), state_.get_partition_count(),
                                  store_.get_table_context().get_entry_limit(), now);

@@ -17,6 +17,14 @@ TableContext::TableContext(Arena* arena, const HashKey& hash_key, std::uint64_t 
       arena_(arena),
       hasher_(hash_key) {}
 
+void TableContext::set_entry_limit(std::uint64_t entry_limit) {
+  if (entry_limit > entry_limit_) {
+    min_max_load_factor_ = get_max_load_factor();
+  }
+  entry_limit_ = std::max<std::uint64_t>(entry_limit, 1);
+  occupancy_per_entry_ = 1 / static_cast<double>(entry_limit_);
+}
+
 void TableContext::update_plan(std::uint32_t table_count) {
   has_plan_ = get_occupancy() >= (has_plan_ ? kPlanEndOccupancy : kPlanStartOccupancy);
   const double slots_per_entry = has_plan_ ? 1 / (kFinalLoadFactor * get_occupancy()) : 0;

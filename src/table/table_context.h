@@ -31,6 +31,12 @@ class TableContext {
   /// Tables come from `arena`, which must outlive the context, or from the heap if it is nullptr.
   TableContext(Arena* arena, const HashKey& hash_key, std::uint64_t entry_limit);
 
+  /// A higher limit lowers the load factor at which a table grows only with finish_growth().
+  /// Otherwise the next insert into each table would rehash it.
+  void set_entry_limit(std::uint64_t entry_limit);
+  /// Call when no table is below its plan.
+  void finish_growth() { min_max_load_factor_ = kMinGrowthLoadPercent / 100.0; }
+
   /// Plans for `table_count` tables per family, and for the present mix of the families.
   void update_plan(std::uint32_t table_count);
   bool has_plan() const { return has_plan_; }
@@ -61,7 +67,7 @@ class TableContext {
 
   /// Returns the load factor above which a table grows.
   double get_max_load_factor() const {
-    return std::max(kMinGrowthLoadPercent / 100.0, kMaxLoadFactor * get_occupancy());
+    return std::max(min_max_load_factor_, kMaxLoadFactor * get_occupancy());
   }
   /// Returns the load factor for a table that grows by one step.
   double choose_growth_load_factor();
@@ -123,6 +129,8 @@ class TableContext {
   int attribute_array_count_ = 0;
   std::uint64_t entry_limit_;
   double occupancy_per_entry_;
+  /// The lower bound of get_max_load_factor().
+  double min_max_load_factor_ = kMinGrowthLoadPercent / 100.0;
   Arena* arena_;
   bool has_plan_ = false;
   std::uint32_t table_count_ = 0;

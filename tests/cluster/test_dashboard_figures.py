@@ -88,6 +88,7 @@ def test_drained_card_adds_no_capacity(start_cluster, browser):
     percent = 100 * 20_000 / sum(card["record_limit"] for card in cards)
     text = wait_for_text(browser, "#summary small", "table ")
     assert abs(float(text.split()[1].rstrip("%")) - percent) < percent / 8
+    assert "% of capacity " in text
 
 
 def test_selection_outlasts_a_refresh_and_the_banner_stays_visible(cluster, browser):

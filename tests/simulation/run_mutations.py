@@ -35,6 +35,8 @@ class Edit:
 MUTATIONS = {
     "lease": Edit(
         "service/replication/lease.h", "*request_time_ + duration_ / 4;", "TimePoint::max();"),
+    "repair_memory_reserve": Edit(
+        "cluster/capacity.cpp", "? 1 : find_limiting_host().limit_fraction;", "? 1 : 1;"),
     "undone_removal": Edit(
         "controller/admin/admin_operation.cpp", "removes_members() ? !member->is_leaving :", ""),
     "outside_holder": Edit(

@@ -73,6 +73,7 @@ std::string format_dashboard_json(const ClusterSample& sample) {
                    {"rebalancing", status.is_rebalancing},
                    {"store_available", status.is_store_available},
                    {"connection_count", status.connection_count},
+                   {"capacity", status.capacity.capacity},
                    {"uncounted_partition_count", status.uncounted_partition_count},
                    {"partition_count", sample.partition_count},
                    {"degraded_partition_count", status.degraded_partition_count},

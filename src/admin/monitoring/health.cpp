@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "admin/admin_client.h"
+#include "admin/monitoring/capacity_health.h"
 #include "admin/monitoring/domain_health.h"
 #include "admin/monitoring/wait_reason.h"
 #include "base/recent_counts.h"
@@ -267,6 +268,7 @@ Health assess_health(const ClusterStatus& status, std::span<const bridge::Bridge
   check_occupancy(status, compute_table_percent, "table_nearly_full", "the table", problems);
   check_occupancy(status, compute_quota_percent, "quota_nearly_full",
                   "the quota of half-open and unreplied connections", problems);
+  check_capacity(status, problems);
   check_members(status, problems);
   check_failure_domains(status, problems);
   check_supervisors(status, problems);

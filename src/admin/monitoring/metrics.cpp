@@ -181,6 +181,8 @@ void add_cluster_metrics(const ClusterStatus& status, MetricSet& metrics) {
                     status.is_store_available);
   metrics.add_gauge("rebalancing", "1 during a rebalance or repair.", status.is_rebalancing);
   metrics.add_gauge("connections", "Live records, each counted once.", status.connection_count);
+  metrics.add_gauge("capacity_connections", "Connections that fit with one service card down.",
+                    status.capacity.capacity);
   metrics.add_gauge("uncounted_partitions",
                     "Partitions whose records flowring_connections may lack.",
                     status.uncounted_partition_count);

@@ -8,6 +8,7 @@
 #include "admin/http_error.h"
 #include "admin/status_json.h"
 #include "base/text_file.h"
+#include "cli/launcher/card_memory_check.h"
 #include "cli/launcher/cluster_init.h"
 #include "cli/launcher/etcd.h"
 #include "cli/launcher/etcd_start.h"
@@ -331,11 +332,15 @@ bool is_known_as_removed(AdminClient& client, const DaemonConfig& daemon) {
 
 json add_cards(const ClusterDirectory& directory, CardCounts counts, double weight) {
   AdminClient client = directory.connect();
-  const HostState state = load_compatible_host_state(directory);
-  check_memory(inspect_machine(), counts, scale_record_limit(state.record_limit, weight));
+  HostState state = load_compatible_host_state(directory);
+  copy_record_limit(client.get("/v1/capacity"), state);
+  Launch launch(directory, state);
+  launch.wait_until("a controller has checked the memory", [&] {
+    check_new_cards(client, state, counts, weight);
+    return true;
+  });
   const CardId first_id =
       client.post("/v1/cards/allocate", {{"count", counts.get_total()}}).at("first_id");
-  Launch launch(directory, state);
   raise_timeouts_for_added_cards(directory, counts, client, launch);
   // Nothing waits for a controller under the lock, which the supervisor needs to restart one.
   const json members = launch.fetch_members(client);

@@ -122,6 +122,8 @@ void start_control_plane(const ClusterDirectory& directory, const ClusterOptions
   controller.initial_service_card_count = plan.total_service_card_count;
   controller.first_allocated_id = first_controller_id + state.controllers.size();
   controller.initial_settings = plan.timeouts;
+  controller.capacity = plan.capacity;
+  controller.replaces_capacity = options.capacity.has_value();
   // The busy time of cards that share a core follows their neighbours, and balancing it moved
   // records without end, so only their packets are balanced (journal/load-aware-ring.md).
   const std::size_t service_core_count = state.cpu_layout.service_cpus.size();

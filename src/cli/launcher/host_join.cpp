@@ -6,6 +6,7 @@
 
 #include "admin/http_error.h"
 #include "base/text_file.h"
+#include "cli/launcher/card_memory_check.h"
 #include "cli/launcher/etcd.h"
 #include "cli/launcher/etcd_start.h"
 #include "cli/launcher/host_rejoin.h"
@@ -240,7 +241,16 @@ void join_cluster(const ClusterDirectory& directory, const JoinOptions& options)
   get_only_host_marker(directory.get_path(), key).remove_file();
   const DaemonConfig source = install_controller_config(directory, files);
   copy_cluster_options(source, pending, state);
-  check_memory(machine, counts, scale_record_limit(state.record_limit, options.weight));
+  launch.wait_until("a controller has checked the memory", [&] {
+    copy_record_limit(client.call_any_controller("/v1/capacity"), state);
+    // The cards of a returning host replace their predecessors.
+    if (client.list_host_members(state.address.host).empty()) {
+      check_new_cards(client, state, counts, options.weight);
+    } else {
+      check_memory(machine, counts, scale_record_limit(state.record_limit, options.weight));
+    }
+    return true;
+  });
   start_host_services(directory, source, state, launch);
   directory.save_host_state(state);
   pending.min_timeouts = select_raisable_timeouts(

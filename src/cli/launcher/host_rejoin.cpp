@@ -100,7 +100,7 @@ void replace_stopped_cards(const ClusterDirectory& directory, const HostState& s
       card.record_limit = scale_record_limit(state.record_limit, weight);
       if (is_running) {  // It gets its predecessor's share of the ring, so it needs the same room.
         card.weight = member.value("weight", card.weight);
-        card.record_limit = member.value("record_limit", card.record_limit);
+        card.record_limit = member.value("configured_record_limit", card.record_limit);
       }
     }
   }

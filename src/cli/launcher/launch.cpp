@@ -17,6 +17,7 @@
 #include "cli/launcher/host_drain.h"
 #include "cli/launcher/sizing.h"
 #include "client/client_config.h"
+#include "daemon/host_memory.h"
 #include "daemon/process_resources.h"
 
 namespace flowring {
@@ -42,16 +43,6 @@ std::string read_last_line(const std::filesystem::path& path) {
   std::string last_line;
   for (std::string line; std::getline(input, line);) last_line = line;
   return last_line;
-}
-
-/// Returns the resident memory of `pid` that is neither a file's nor shared.
-std::uint64_t read_private_bytes(pid_t pid) {
-  std::uint64_t mapped_page_count = 0;
-  std::uint64_t resident_page_count = 0;
-  std::uint64_t shared_page_count = 0;
-  std::ifstream(fmt::format("/proc/{}/statm", pid)) >> mapped_page_count >> resident_page_count >>
-      shared_page_count;
-  return (resident_page_count - shared_page_count) * static_cast<std::uint64_t>(::getpagesize());
 }
 
 /// Tables grow on demand, so the existing cards count with the memory that they may still take.

@@ -3,24 +3,13 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <cmath>
 #include <stdexcept>
 
-#include "base/heap_reserve.h"
-#include "base/partition.h"
-#include "cluster/member.h"
-#include "conntrack/result_log_size.h"
-#include "table/memory_limit.h"
+#include "cluster/card_memory.h"
 
 namespace flowring {
 namespace {
 
-/// Per record of a card's limit: its tables and its result log.
-constexpr double kBytesPerRecordCopy =
-    kTableBytesPerRecord + static_cast<double>(kBytesPerLoggedResult) / kRecordsPerLoggedResult;
-constexpr double kBytesPerEmptyCard = 16e6;
-/// A Partition and its views.
-constexpr std::uint64_t kIndexBytesPerCopy = 288;
 constexpr std::uint64_t kDefaultCapacityPerCard = 2'500'000;
 constexpr std::uint64_t kMinDefaultCapacityPerCard = 1000;
 
@@ -48,24 +37,12 @@ std::uint32_t choose_network_timeout_ms(Duration min_round_trip) {
   return 1000;
 }
 
-/// Returns what each of `card_count` service cards may take beyond kBytesPerEmptyCard.
-double compute_service_card_bytes(std::uint32_t card_count, std::uint64_t record_limit) {
-  // With one card down. The cards of other hosts would only lower it.
-  const std::uint64_t copy_count = 2 * kPartitionCount / (std::max(card_count, 3U) - 1);
-  // From 5% of its limit on, a card sizes its tables for all of it.
-  const std::uint64_t table_bytes = compute_table_memory_limit(record_limit, copy_count);
-  // kBytesPerEmptyCard covers these two on a card with few records.
-  const std::uint64_t extra_bytes = std::min(
-      compute_arena_headroom(table_bytes) + copy_count * kIndexBytesPerCopy, table_bytes / 2);
-  return static_cast<double>(table_bytes + extra_bytes +
-                             compute_max_result_count(record_limit) * kBytesPerLoggedResult) +
-         static_cast<double>(kMaxHeapReserveSize) / 4;
-}
-
 double compute_required_bytes(CardCounts counts, std::uint64_t record_limit) {
-  return counts.service * compute_service_card_bytes(counts.service, record_limit) +
-         counts.interface * static_cast<double>(kMaxHeapReserveSize) +
-         counts.get_total() * kBytesPerEmptyCard;
+  // With one card down. The cards of other hosts would only lower it.
+  const double weight_share = 1.0 / (std::max(counts.service, 2U) - 1);
+  return counts.service *
+             static_cast<double>(compute_service_card_bytes(record_limit, weight_share)) +
+         counts.interface * static_cast<double>(kBytesPerInterfaceCard);
 }
 
 }  // namespace
@@ -92,20 +69,7 @@ std::uint64_t choose_capacity_per_card(const Machine& machine, CardCounts counts
 }
 
 std::uint64_t compute_record_limit(std::uint64_t capacity, std::uint32_t service_card_count) {
-  const double mean = 2 * static_cast<double>(capacity) / (service_card_count - 1);
-  // A card's record count is binomial, so its standard deviation is below the root of the mean.
-  return static_cast<std::uint64_t>(std::ceil(mean * kRecordLimitHeadroom + 6 * std::sqrt(mean)));
-}
-
-std::uint64_t compute_capacity(std::uint64_t record_limit, double weight) {
-  const double root_of_mean =
-      (std::sqrt(9 + kRecordLimitHeadroom * static_cast<double>(record_limit)) - 3) /
-      kRecordLimitHeadroom;
-  return static_cast<std::uint64_t>(root_of_mean * root_of_mean * weight / 2);
-}
-
-std::uint64_t scale_record_limit(std::uint64_t record_limit, double weight) {
-  return static_cast<std::uint64_t>(std::ceil(static_cast<double>(record_limit) * weight));
+  return compute_unit_record_limit(capacity, service_card_count - 1);
 }
 
 void check_memory(const Machine& machine, CardCounts counts, std::uint64_t record_limit) {

@@ -3,6 +3,7 @@
 #include <cstdint>
 
 #include "cli/launcher/machine.h"
+#include "cluster/capacity.h"
 #include "cluster/settings.h"
 
 namespace flowring {
@@ -27,11 +28,6 @@ std::uint64_t choose_capacity_per_card(const Machine& machine, CardCounts counts
 /// Returns the record limit with which `service_card_count` cards hold `capacity` connections
 /// while one of them is down.
 std::uint64_t compute_record_limit(std::uint64_t capacity, std::uint32_t service_card_count);
-
-/// The inverse of compute_record_limit(). `weight` is that of the cards that remain with one down.
-std::uint64_t compute_capacity(std::uint64_t record_limit, double weight);
-
-std::uint64_t scale_record_limit(std::uint64_t record_limit, double weight);
 
 /// Throws std::runtime_error unless `machine` can run the further cards `counts`, of which each
 /// service card has `record_limit`, with any sequence of IPv4 and IPv6 connections.

@@ -3,7 +3,6 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <numeric>
 
 #include "cli/launcher/cluster_init.h"
 
@@ -23,36 +22,30 @@ void warn_about_short_timeouts(AdminClient& client, const SettingValues& timeout
   }
 }
 
-/// Returns the capacity of the service cards in `members` (/v1/members), and warns if --capacity
-/// has not set it.
+/// Returns the capacity in effect, and warns if it is not the one that was asked for.
 std::uint64_t check_capacity(const ClusterOptions& options, const ClusterPlan& plan,
-                             const json& members) {
-  std::vector<double> weights;
-  std::uint64_t record_limit = UINT64_MAX;
-  for (const json& member : members) {
-    if (member.at("role").get<std::string>() != to_string(MemberRole::kServiceCard) ||
-        member.at("leaving").get<bool>() || member != find_member(members, member.at("id"))) {
-      continue;
-    }
-    weights.push_back(member.at("weight"));
-    record_limit = std::min(
-        record_limit,
-        static_cast<std::uint64_t>(member.at("record_limit").get<double>() / weights.back()));
-  }
-  const bool has_planned_limit = record_limit == plan.state.record_limit;
-  if (has_planned_limit && weights == std::vector(plan.total_service_card_count, 1.0)) {
-    return plan.capacity;
-  }
-  std::ranges::sort(weights);
-  const std::uint64_t capacity =
-      weights.empty() ? 0
-                      : compute_capacity(record_limit,
-                                         std::accumulate(weights.begin(), weights.end() - 1, 0.0));
-  if (options.capacity && (!has_planned_limit || capacity < plan.capacity)) {
+                             AdminClient& client) {
+  const json reply = client.call_any_controller("/v1/capacity");
+  const std::uint64_t capacity = reply.at("capacity");
+  const std::uint64_t configured_capacity = reply.at("configured_capacity");
+  const auto has_planned_limit = [&](const json& member) {
+    return member.contains("weight") &&
+           member.at("configured_record_limit") ==
+               scale_record_limit(plan.state.record_limit, member.at("weight"));
+  };
+  if (options.capacity &&
+      (configured_capacity < plan.capacity ||
+       std::ranges::none_of(client.call_any_controller("/v1/members"), has_planned_limit))) {
     fmt::print(stderr,
-               "warning: --capacity={} was not applied: the cluster's {} service cards hold {} "
-               "connections. A card keeps its record limit until every host has run `down`\n",
-               plan.capacity, weights.size(), capacity);
+               "warning: --capacity={} was not applied: the cluster's service cards hold {} "
+               "connections. Use `flowring capacity set`\n",
+               plan.capacity, configured_capacity);
+  }
+  if (capacity < configured_capacity) {
+    fmt::print(stderr,
+               "warning: the hosts' memory allows {} of {} connections, so that it also holds the "
+               "repair of a failure: see `flowring status`\n",
+               capacity, configured_capacity);
   }
   return capacity;
 }
@@ -78,9 +71,7 @@ void print_start_summary(const ClusterDirectory& directory, const ClusterOptions
   if (report.is_started) {
     AdminClient client = directory.connect();
     if (!options.host.skips_wait) warn_about_short_timeouts(client, plan.timeouts);
-    summary +=
-        fmt::format(" for {} connections",
-                    check_capacity(options, plan, client.call_any_controller("/v1/members")));
+    summary += fmt::format(" for {} connections", check_capacity(options, plan, client));
   }
   fmt::print("{}\ndirectory: {}\ncontroller: {}\n", summary, directory.get_path().string(),
              format_admin_url(plan.state.controllers.front()));

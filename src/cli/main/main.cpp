@@ -28,6 +28,7 @@ constexpr std::initializer_list<RegisterFunction> kCommands = {
     register_card_command,
     register_policy_command,
     register_settings_command,
+    register_capacity_command,
     register_restart_command,
     register_upgrade_command,
     register_key_command,

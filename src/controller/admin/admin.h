@@ -1,12 +1,14 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <set>
 #include <string>
 #include <variant>
 #include <vector>
 
+#include "cluster/capacity.h"
 #include "cluster/command_history.h"
 #include "cluster/member.h"
 #include "cluster/reports.h"
@@ -46,6 +48,15 @@ struct SetSettingsCommand {
   SettingValues values;
   /// Leaves each setting unchanged that is already higher, and completes at the commit.
   bool only_raises = false;
+  std::optional<FencingToken> token = {};
+};
+
+/// Gives the service cards the record limits for `capacity` connections. Completes when every
+/// reachable card has applied them.
+struct SetCapacityCommand {
+  std::uint64_t capacity = 0;
+  /// Recent readings. A host that is missing has its Member::host_memory_bytes.
+  std::map<std::string, std::uint64_t> memory_bytes_by_host = {};
   std::optional<FencingToken> token = {};
 };
 
@@ -115,7 +126,8 @@ struct FinalizeUpgradeCommand {
 using AdminCommand =
     std::variant<GetStatusCommand, FinalizeUpgradeCommand, LoadPolicyCommand, SetSettingsCommand,
                  RemoveCardsCommand, ResumeCardsCommand, SetWeightCommand, WaitUntilBalancedCommand,
-                 AllocateCardIdsCommand, ReadBarrierCommand, SetFailureDomainCommand>;
+                 AllocateCardIdsCommand, ReadBarrierCommand, SetCapacityCommand,
+                 SetFailureDomainCommand>;
 
 /// Chosen by the caller, and unique among its unfinished commands.
 using AdminCommandId = std::uint64_t;
@@ -174,6 +186,7 @@ struct ClusterStatus {
   /// See ChunkKeeper::has_lost_chunks().
   bool has_lost_policy_sets = false;
   std::uint64_t connection_count = 0;
+  CapacityStatus capacity;
   /// Partitions without a reachable, complete owner. `connection_count` may lack their records.
   std::uint32_t uncounted_partition_count = 0;
   std::uint32_t degraded_partition_count = 0;

@@ -9,6 +9,7 @@
 #include "controller/admin/policy_rollout.h"
 #include "controller/admin/upgrade_finalization.h"
 #include "controller/membership/failure_domains.h"
+#include "controller/membership/record_limits.h"
 #include "controller/membership/removal_check.h"
 
 namespace flowring {
@@ -223,6 +224,22 @@ class SetSettingsOperation : public OperationBase<SetSettingsCommand> {
 
   Completion poll_completion(TimePoint /*now*/) override {
     return complete_if(command_.only_raises || has_heartbeats_from(commit_version_, context_));
+  }
+};
+
+class SetCapacityOperation : public OperationBase<SetCapacityCommand> {
+ public:
+  using OperationBase::OperationBase;
+
+  std::optional<CommandScope> get_scope() const override { return CommandScope::kCards; }
+
+  bool add_changes(EntryBuilder& builder, TimePoint /*now*/) override {
+    add_capacity_change(command_.capacity, command_.memory_bytes_by_host, context_.peers, builder);
+    return true;
+  }
+
+  Completion poll_completion(TimePoint /*now*/) override {
+    return complete_if(has_heartbeats_from(commit_version_, context_));
   }
 };
 
@@ -529,6 +546,9 @@ struct OperationFactory {
   }
   Result operator()(SetSettingsCommand command) const {
     return std::make_unique<SetSettingsOperation>(std::move(command), context);
+  }
+  Result operator()(SetCapacityCommand command) const {
+    return std::make_unique<SetCapacityOperation>(std::move(command), context);
   }
   Result operator()(RemoveCardsCommand command) const {
     return std::make_unique<RemoveCardsOperation>(std::move(command), context);

@@ -25,6 +25,7 @@ void EventReporter::handle_state_change(const StateChange& change, bool is_repla
     members_ = state_.get_member_table();
   }
   leader_ = state_.get_leader();
+  capacity_ = state_.get_capacity();
   policy_version_ = state_.get_active_policy().version;
   protocol_version_ = state_.get_protocol_version();
   lost_partition_count_ = state_.get_lost_partition_count();
@@ -50,6 +51,10 @@ void EventReporter::report_changes(const StateChange& change) {
     report_change(fmt::format("protocol version {} is active", state_.get_protocol_version()));
   } else if (change.has_settings_change) {
     report_change("the settings changed");
+  }
+  if (capacity_ != state_.get_capacity() && state_.get_capacity().unit_record_limit != 0) {
+    report_change(fmt::format("the capacity was set to {} connections",
+                              state_.get_capacity().connection_count));
   }
   if (policy_version_ != state_.get_active_policy().version) {
     report_change(fmt::format("policy version {} is active", state_.get_active_policy().version));

@@ -33,6 +33,7 @@ class EventReporter {
   bool has_previous_state_ = false;
   std::uint64_t start_generation_ = 0;
   MemberTable members_;
+  CapacitySetting capacity_;
   NodeId leader_ = kNoNode;
   RingVersion policy_version_ = 0;
   ProtocolVersion protocol_version_ = kFirstProtocolVersion;

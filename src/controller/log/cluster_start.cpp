@@ -6,6 +6,7 @@
 #include <fmt/format.h>
 
 #include "controller/membership/failure_domains.h"
+#include "controller/membership/record_limits.h"
 #include "controller/placement/target_map.h"
 
 namespace flowring {
@@ -112,6 +113,7 @@ void add_cluster_start(const ControllerConfig& config, const StartGuard& guard,
   }
   builder.set_tokens(plan->tokens, plan->input_hash);
   builder.set_settings(settings);
+  add_start_capacity(state.get_capacity(), config.capacity, config.replaces_capacity, builder);
   if (is_first_start || config.policy_override) {
     auto [text, sets] = config.policy_override.value_or(PolicySource{config.initial_policy_text});
     builder.stage_policy(std::move(text), std::move(sets));

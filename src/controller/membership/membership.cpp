@@ -6,6 +6,7 @@
 #include <fmt/core.h>
 
 #include "controller/membership/failure_domains.h"
+#include "controller/membership/record_limits.h"
 
 namespace flowring {
 namespace {
@@ -109,6 +110,7 @@ void Membership::admit_joiners(EntryBuilder& builder, TimePoint now) const {
       inherit_commands(*predecessor, joiner->is_restart, member);
       member.replaces_lost_card = predecessor->state != MemberState::kDead;
     }
+    inherit_record_limit(builder, state_.find_card(member.card_id), joiner->is_restart, member);
     for (Member& update : list_join_updates(std::move(member), builder.get_members())) {
       builder.update_member(std::move(update));
     }

@@ -36,12 +36,15 @@ void check_capacity(const std::vector<Member>& cards, bool needs_spare_card,
     const double share = std::min(1.0, 2 * card.weight / total_weight);
     const auto record_count =
         static_cast<std::uint64_t>(share * static_cast<double>(connection_count));
-    if (record_count > card.record_limit) {
+    // A host that stops may use the reserve for its failure.
+    const std::uint64_t record_limit =
+        needs_spare_card ? card.record_limit : card.get_configured_record_limit();
+    if (record_count > record_limit) {
       throw std::invalid_argument(
           fmt::format("too little capacity for {} connections: {} would hold {} records{}, above "
                       "its record_limit={}",
                       connection_count, format_member_name(card), record_count,
-                      needs_spare_card ? " with one card down" : "", card.record_limit));
+                      needs_spare_card ? " with one card down" : "", record_limit));
     }
   }
 }

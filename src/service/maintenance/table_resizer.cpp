@@ -56,12 +56,21 @@ void TableResizer::update_plan() {
   if (has_moved || context.get_entry_count() < base_entry_count_) {
     base_entry_count_ = context.get_entry_count();
   }
+  if (std::exchange(entry_limit_, context.get_entry_limit()) < context.get_entry_limit()) {
+    base_entry_count_ = 0;  // The tables are too small for the new limit.
+    ungrown_partition_count_ = store_.get_partition_count();
+  }
   if (Arena* arena = context.get_arena()) {
+    const std::size_t size_with_room = arena->get_used_size() + arena->get_used_size() / 16;
+    const std::size_t previous_limit = std::exchange(memory_limit_, context.get_memory_limit());
+    if (memory_limit_ < previous_limit) {  // What is resident stays so, and may as well be used.
+      min_arena_limit_ = std::max(min_arena_limit_, std::min(previous_limit, size_with_room));
+    }
     if (unchanged_partition_count_ >= store_.get_partition_count() && is_under_pressure()) {
       // Waiting longer would stop new connections and repairs for nothing.
-      min_arena_limit_ = arena->get_used_size() + arena->get_used_size() / 16;
+      min_arena_limit_ = size_with_room;
     }
-    arena->set_size_limit(std::max<std::size_t>(context.get_memory_limit(), min_arena_limit_));
+    arena->set_size_limit(std::max(memory_limit_, min_arena_limit_));
   }
 }
 
@@ -125,6 +134,9 @@ std::size_t TableResizer::resize_next_tables() {
       resize_tables_of(next_partition_, partition, true);
     }
     next_partition_ = (next_partition_ + 1) & (store_.get_partition_count() - 1);
+    if (ungrown_partition_count_ != 0 && !must_shrink && --ungrown_partition_count_ == 0) {
+      store_.finish_table_growth();
+    }
   }
   return byte_count;
 }

@@ -50,7 +50,12 @@ class TableResizer final : public BackgroundTask {
   PartitionId next_partition_ = 0;
   /// The consecutive partitions that had no table to shrink under MemoryPressure.
   std::uint32_t unchanged_partition_count_ = 0;
-  /// Exceeds the memory limit only if the tables could not shrink to it.
+  /// The partitions that the cursor has yet to pass since the entry limit rose.
+  std::uint32_t ungrown_partition_count_ = 0;
+  /// Of the TableContext, at the previous step.
+  std::uint64_t entry_limit_ = store_.get_table_context().get_entry_limit();
+  std::size_t memory_limit_ = 0;
+  /// Exceeds the memory limit only if that has fallen, or the tables could not shrink to it.
   std::size_t min_arena_limit_ = 0;
   /// Growing tables take new memory although other tables or gaps have enough to spare.
   bool is_wasting_memory_ = false;

@@ -1,14 +1,16 @@
 #include "service/partition/partition_store.h"
 
+#include <unistd.h>
+
 #include "conntrack/result_log_size.h"
 
 namespace flowring {
 namespace {
 
-/// Address space for sparse IPv6 tables, retired copies, and backfills beyond the limit after
-/// several failures. Only what is allocated becomes resident.
-std::size_t compute_arena_size(std::uint64_t record_limit) {
-  return (std::size_t{1} << 30U) + record_limit * 16 * get_slot_size(true);
+/// The record limit can rise, so the address space covers the machine's memory. Only what is
+/// allocated becomes resident.
+std::size_t compute_arena_size() {
+  return static_cast<std::size_t>(::sysconf(_SC_PHYS_PAGES)) * ::sysconf(_SC_PAGESIZE);
 }
 
 /// Huge pages shorten the page walks of each write, but make all 18 MiB of the partitions and the
@@ -22,12 +24,17 @@ std::pmr::memory_resource& select_index_memory(const TableContext& context) {
 }  // namespace
 
 PartitionStore::PartitionStore(const HashKey& hash_key, std::uint64_t record_limit, bool uses_arena)
-    : arena_(uses_arena ? std::make_unique<Arena>(compute_arena_size(record_limit)) : nullptr),
+    : arena_(uses_arena ? std::make_unique<Arena>(compute_arena_size()) : nullptr),
       context_(arena_.get(), hash_key, record_limit),
       result_log_(compute_max_result_count(record_limit)),
       headers_(select_index_memory(context_)),
       partitions_(select_index_memory(context_)),
       views_(&select_index_memory(context_)) {}
+
+void PartitionStore::set_record_limit(std::uint64_t record_limit) {
+  context_.set_entry_limit(record_limit);
+  result_log_.set_max_count(compute_max_result_count(record_limit));
+}
 
 void PartitionStore::set_partition_count(std::uint32_t partition_count) {
   if (std::exchange(partition_count_, partition_count) == partition_count) {

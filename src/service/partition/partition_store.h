@@ -31,6 +31,8 @@ class PartitionStore {
   /// Without `uses_arena`, tables come from the heap and no thread is started.
   PartitionStore(const HashKey& hash_key, std::uint64_t record_limit, bool uses_arena);
 
+  void set_record_limit(std::uint64_t record_limit);
+
   /// Call before any method that takes a partition.
   void set_partition_count(std::uint32_t partition_count);
   std::uint32_t get_partition_count() const { return partition_count_; }
@@ -249,6 +251,8 @@ class PartitionStore {
   const TableContext& get_table_context() const { return context_; }
   /// See TableContext::update_plan().
   void update_table_plan(std::uint32_t table_count) { context_.update_plan(table_count); }
+  /// See TableContext::finish_growth().
+  void finish_table_growth() { context_.finish_growth(); }
   /// See Arena::set_reserve_fraction().
   void set_memory_reserve(double fraction) {
     if (arena_ != nullptr) {

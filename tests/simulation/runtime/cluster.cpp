@@ -89,6 +89,7 @@ MemberConfig Cluster::make_member_config(CardId card_id) const {
   member.address = make_address(card_id);
   member.failure_domain = get_configured_domain(card_id);
   member.record_limit = config.record_limits[card_id % config.record_limits.size()];
+  member.host_memory_bytes = config.host_memory_bytes;
   for (std::uint32_t index = 0; index < config.controller_count; ++index) {
     member.controller_addresses.push_back(make_address(kFirstControllerId + index));
   }

@@ -38,6 +38,8 @@ struct ClusterConfig {
   std::uint32_t failure_domain_count = 0;
   /// The last controller runs on a host of its own, without cards.
   bool has_witness_host = false;
+  /// See MemberConfig.
+  std::uint64_t host_memory_bytes = 0;
 };
 
 /// Owns the members of one simulated cluster, and acts as its operator.

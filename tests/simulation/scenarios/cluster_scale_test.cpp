@@ -1,31 +1,11 @@
 // Schedules with many flows or many cards.
 
 #include "controller/placement/repair_steps.h"
+#include "simulation/scenarios/many_flows.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace flowring::simulation {
 namespace {
-
-/// Sends `packet` on every flow, and counts the verdicts.
-std::map<Verdict, std::size_t> send_to_all_flows(Simulation& simulation, const Packet& packet) {
-  const std::uint32_t ingress_count =
-      simulation.cluster.config.client_count * Clients::kIngressesPerClient;
-  for (Flow& flow : simulation.clients.get_flows()) {
-    simulation.clients.submit_packet(flow, packet, flow.index % ingress_count);
-  }
-  simulation.wait_for_results();
-  std::map<Verdict, std::size_t> counts;
-  for (const Flow& flow : simulation.clients.get_flows()) {
-    ++counts[*flow.operations.back().verdict];
-  }
-  return counts;
-}
-
-void add_flows(Simulation& simulation, std::size_t flow_count) {
-  for (std::size_t index = 0; index < flow_count; ++index) {
-    simulation.clients.add_flow({.is_ipv6 = index % 3 == 0});
-  }
-}
 
 void send_data_until_recovered(Simulation& simulation) {
   simulation.cluster.submit_command(WaitUntilBalancedCommand{});

@@ -44,6 +44,16 @@ class HealthTest : public testing::Test {
   TimePoint now_;
 };
 
+TEST_F(HealthTest, warns_before_the_survivors_of_a_domain_would_lack_capacity) {
+  status_.capacity.largest_domain = "east";
+  status_.connection_count = status_.capacity.capacity_without_largest_domain = 1000;
+  EXPECT_EQ(describe_health(), "healthy");
+  ++status_.connection_count;
+  EXPECT_THAT(describe_health(),
+              StartsWith("warning [survivors_lack_capacity] a failure of east would leave capacity "
+                         "for 1,000 of the 1,001 connections"));
+}
+
 TEST_F(HealthTest, refusals_and_timeouts_are_critical_but_drops_are_not) {
   status_.interface_cards[0].statistics.recent_verdict_counts = {
       {make_verdict(Action::kDrop, Reason::kPolicy), 310}};

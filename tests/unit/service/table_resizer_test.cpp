@@ -154,6 +154,23 @@ TEST_F(TableResizerTest, memory_follows_the_mix_of_families) {
   EXPECT_LE(context_.get_allocated_bytes(), kRecordLimit / 5 * 96 + kRecordLimit * 4 / 5 * 48);
 }
 
+TEST_F(TableResizerTest, higher_record_limit_resizes_full_tables_only_in_the_background) {
+  create_partitions(kCopyCount);
+  add_records<Ipv4Address>(kRecordLimit * 9 / 10);
+  const std::uint64_t slot_count = context_.get_slot_count();
+  store_.set_record_limit(2 * kRecordLimit);
+  step_interval_ = std::chrono::hours(1);
+  add_records<Ipv4Address>(kRecordLimit / 100);
+  EXPECT_LE(context_.get_slot_count(), slot_count + slot_count / 20);
+
+  step_interval_ = {};
+  next_step_time_ = now_;
+  finish_resizing();
+  const std::vector addresses = list_table_addresses();
+  add_records<Ipv4Address>(kRecordLimit);
+  EXPECT_EQ(list_table_addresses(), addresses);
+}
+
 class ArenaResizerTest : public TableResizerTest {
  protected:
   static constexpr std::uint32_t kSmallCopyCount = 4096;
@@ -233,6 +250,16 @@ TEST_F(MemoryLimitTest, holds_beside_retired_copies_of_the_planned_size) {
 
 TEST_F(MemoryLimitTest, follows_the_records_beyond_the_record_limit) {
   add_records<Ipv6Address>(kRecordLimit * 3 / 2);
+  expect_memory_within_limit(kRecordLimit * 3 / 2);
+}
+
+TEST_F(MemoryLimitTest, follows_a_change_of_the_record_limit) {
+  add_records<Ipv6Address>(kRecordLimit / 4);
+  store_.set_record_limit(kRecordLimit / 2);
+  resizer_.run_step(256, now_);
+  EXPECT_EQ(context_.get_memory_pressure(), MemoryPressure::kNone);
+  store_.set_record_limit(kRecordLimit * 3 / 2);
+  add_records<Ipv6Address>(kRecordLimit * 5 / 4);
   expect_memory_within_limit(kRecordLimit * 3 / 2);
 }
 

@@ -71,7 +71,8 @@ function showSummary() {
       `incomplete: ${formatInteger(uncountedCount)} partitions have no reachable, complete owner`,
     ] : ["Connections", formatCount(cluster.connection_count),
       `table ${formatShare("record_count", "record_limit")} · ` +
-      `half-open quota ${formatShare("unconfirmed_count", "unconfirmed_quota")}`],
+      `half-open quota ${formatShare("unconfirmed_count", "unconfirmed_quota")} · ` +
+      `${formatPercent(cluster.connection_count / cluster.capacity)} of capacity ${formatCount(cluster.capacity)}`],
     ["Verdict latency p99", formatSeconds(point.latencyP99), `p50 ${formatSeconds(point.latencyP50)}`],
     ["Replication lag p99", formatSeconds(point.lagP99), `p50 ${formatSeconds(point.lagP50)}`],
     ["Cards and controllers up",
