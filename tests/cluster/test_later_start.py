@@ -76,7 +76,7 @@ def test_join_raises_the_timeouts_with_the_election_allowance(start_cluster, cre
 
 
 def test_card_add_counts_the_unallocated_tables_of_other_cards(create_cluster, tmp_path):
-    """The first cards may grow to 1.48 GB, and with a further one to 1.73 GB."""
+    """The first cards may grow to 1.48 GB, and with a further one to 1.71 GB."""
     path = tmp_path / "meminfo"
     path.write_text("MemAvailable: 1550000 kB\n")
     script = 'mount --bind "$0" /proc/meminfo && exec "$@"'
@@ -84,7 +84,7 @@ def test_card_add_counts_the_unallocated_tables_of_other_cards(create_cluster, t
     if subprocess.run([*prefix, "true"], check=False).returncode != 0:
         pytest.skip("this user cannot create a mount namespace")
     cluster = create_cluster()
-    cluster.run_up("--capacity=2200k")
+    cluster.run_up("--capacity=2900k")
     assert "too little memory" in Cluster(cluster.directory, prefix).run_failing("card", "add")
     path.write_text("MemAvailable: 1850000 kB\n")
     Cluster(cluster.directory, prefix).run("card", "add")
