@@ -66,8 +66,11 @@ ControllerOptions make_store_options(const HostState& state) {
 }
 
 ClusterPlan plan_cluster(const ClusterOptions& options, const HostState& previous_state) {
-  const Machine machine = inspect_machine();
   ClusterPlan plan;
+  plan.state.uses_etcd = should_use_etcd(options.store, previous_state);
+  Machine machine = inspect_machine();
+  machine.etcd_member_count =
+      plan.state.uses_etcd ? count_first_host_etcd_members(options.store) : 0;
   plan.counts = get_card_counts(options.host, machine);
   plan.total_service_card_count = std::max(plan.counts.service, options.total_service_card_count);
   if (plan.total_service_card_count < kMinServiceCardCount) {
@@ -96,7 +99,6 @@ ClusterPlan plan_cluster(const ClusterOptions& options, const HostState& previou
   check_memory(machine, plan.counts, state.record_limit);
   plan.timeouts =
       choose_timeouts(machine, count_cards_per_core(machine, state.cpu_layout, plan.counts), {});
-  state.uses_etcd = should_use_etcd(options.store, previous_state);
   state.previously_used_etcd = previous_state.uses_etcd;
   state.is_initialized = previous_state.is_initialized;
   if (state.uses_etcd) plan.timeouts = add_election_allowance(plan.timeouts);

@@ -61,6 +61,10 @@ HostState load_previous_state(const ClusterDirectory& directory) {
   return state;
 }
 
+std::uint32_t count_first_host_etcd_members(const StoreOptions& options) {
+  return options.controller_peers.empty() ? kEtcdMemberCount : 1;
+}
+
 bool has_controller_peers(const HostState& state) {
   return state.uses_etcd && is_spread(state) &&
          state.controllers.front().ip_address == state.address.ip_address;

@@ -17,6 +17,9 @@ struct StoreOptions {
 /// start that succeeded. Returns a default state for a new directory.
 HostState load_previous_state(const ClusterDirectory& directory);
 
+/// Returns how many etcd members `up` runs on this host if the store is etcd.
+std::uint32_t count_first_host_etcd_members(const StoreOptions& options);
+
 /// Returns whether `state` is that of the first host of a cluster with controller peers.
 bool has_controller_peers(const HostState& state);
 

@@ -46,7 +46,8 @@ std::string read_last_line(const std::filesystem::path& path) {
 }
 
 /// Tables grow on demand, so the existing cards count with the memory that they may still take.
-void check_host_memory(const ClusterDirectory& directory, std::vector<DaemonConfig> cards,
+void check_host_memory(const ClusterDirectory& directory, const HostState& state,
+                       std::vector<DaemonConfig> cards,
                        const std::vector<DaemonConfig>& existing_daemons) {
   Machine machine = inspect_machine();
   for (const DaemonConfig& daemon : existing_daemons) {
@@ -55,6 +56,12 @@ void check_host_memory(const ClusterDirectory& directory, std::vector<DaemonConf
     if (daemon.role == MemberRole::kController || !is_running(process)) continue;
     cards.push_back(daemon);
     machine.available_memory_bytes += read_private_bytes(process.pid);
+  }
+  for (const std::size_t index : list_local_etcd_members(state)) {
+    ++machine.etcd_member_count;
+    const ProcessHandle process =
+        read_pid_file(directory.get_pid_path(get_etcd_process_name(index)));
+    if (is_running(process)) machine.available_memory_bytes += read_private_bytes(process.pid);
   }
   machine.available_memory_bytes =
       std::min(machine.available_memory_bytes, machine.memory_limit_bytes);
@@ -226,7 +233,7 @@ void Launch::start_cards(CardCounts counts, CardId first_id, double weight) {
 
 void Launch::start_cards(std::vector<DaemonConfig> cards) {
   const std::vector<DaemonConfig> existing_daemons = directory_.load_daemon_configs();
-  check_host_memory(directory_, cards, existing_daemons);
+  check_host_memory(directory_, state_, cards, existing_daemons);
   // A crashed daemon keeps its port for its restart.
   for (const DaemonConfig& daemon : existing_daemons) ports_.lock_port(daemon.address.port);
   for (std::uint32_t index = 0; index < count_local_relays(state_); ++index) {

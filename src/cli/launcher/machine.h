@@ -14,6 +14,8 @@ struct Machine {
   std::uint64_t available_memory_bytes = 0;
   /// Of the cgroups. It includes the memory that is in use.
   std::uint64_t memory_limit_bytes = UINT64_MAX;
+  /// The etcd members that run beside the cards. inspect_machine() leaves it 0.
+  std::uint32_t etcd_member_count = 0;
   /// Whether other work already occupies every CPU.
   bool is_overloaded = false;
 };

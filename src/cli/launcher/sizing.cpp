@@ -10,6 +10,8 @@
 namespace flowring {
 namespace {
 
+/// After many loads of large policies. See docs/deployment.md.
+constexpr double kBytesPerEtcdMember = 1.1e9;
 constexpr std::uint64_t kDefaultCapacityPerCard = 2'500'000;
 constexpr std::uint64_t kMinDefaultCapacityPerCard = 1000;
 
@@ -37,12 +39,14 @@ std::uint32_t choose_network_timeout_ms(Duration min_round_trip) {
   return 1000;
 }
 
-double compute_required_bytes(CardCounts counts, std::uint64_t record_limit) {
+double compute_required_bytes(const Machine& machine, CardCounts counts,
+                              std::uint64_t record_limit) {
   // With one card down. The cards of other hosts would only lower it.
   const double weight_share = 1.0 / (std::max(counts.service, 2U) - 1);
   return counts.service *
              static_cast<double>(compute_service_card_bytes(record_limit, weight_share)) +
-         counts.interface * static_cast<double>(kBytesPerInterfaceCard);
+         counts.interface * static_cast<double>(kBytesPerInterfaceCard) +
+         machine.etcd_member_count * kBytesPerEtcdMember;
 }
 
 }  // namespace
@@ -60,7 +64,7 @@ std::uint64_t choose_capacity_per_card(const Machine& machine, CardCounts counts
   std::uint64_t capacity_per_card =
       std::min(kDefaultCapacityPerCard, static_cast<std::uint64_t>(capacity / card_count));
   while (capacity_per_card / 2 >= kMinDefaultCapacityPerCard &&
-         compute_required_bytes(counts,
+         compute_required_bytes(machine, counts,
                                 compute_record_limit(capacity_per_card * card_count, card_count)) >
              static_cast<double>(machine.available_memory_bytes)) {
     capacity_per_card /= 2;
@@ -74,13 +78,17 @@ std::uint64_t compute_record_limit(std::uint64_t capacity, std::uint32_t service
 
 void check_memory(const Machine& machine, CardCounts counts, std::uint64_t record_limit) {
   const double record_count = static_cast<double>(record_limit) * counts.service;
-  const double required_bytes = compute_required_bytes(counts, record_limit);
+  const double required_bytes = compute_required_bytes(machine, counts, record_limit);
   const auto available_bytes = static_cast<double>(machine.available_memory_bytes);
   if (required_bytes > available_bytes) {
     throw std::runtime_error(fmt::format(
-        "too little memory: {} cards with {:.0f} record copies need {:.1f} GB, and {:.1f} GB is "
+        "too little memory: {} cards with {:.0f} record copies{} need {:.1f} GB, and {:.1f} GB is "
         "available; lower --capacity or the number of cards",
-        counts.get_total(), record_count, required_bytes / 1e9, available_bytes / 1e9));
+        counts.get_total(), record_count,
+        machine.etcd_member_count == 0
+            ? ""
+            : fmt::format(", and {} etcd member(s),", machine.etcd_member_count),
+        required_bytes / 1e9, available_bytes / 1e9));
   }
 }
 

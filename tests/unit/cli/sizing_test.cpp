@@ -70,6 +70,18 @@ TEST(SizingTest, memory_check_covers_the_measured_cards) {
   }
 }
 
+TEST(SizingTest, memory_check_and_the_default_capacity_count_the_etcd_members) {
+  Machine machine = make_machine(4, 4'000'000'000);
+  const CardCounts counts{4, 2};
+  const auto check_capacity = [&](std::uint64_t capacity) {
+    check_memory(machine, counts, compute_record_limit(capacity, counts.service));
+  };
+  EXPECT_NO_THROW(check_capacity(5'000'000));
+  machine.etcd_member_count = 3;
+  EXPECT_THROW(check_capacity(5'000'000), std::runtime_error);
+  EXPECT_NO_THROW(check_capacity(counts.service * choose_capacity_per_card(machine, counts)));
+}
+
 TEST(SizingTest, memory_check_accepts_the_default_capacity_with_little_memory) {
   for (std::uint64_t byte_count = 350'000'000; byte_count < 2'000'000'000;
        byte_count += 10'000'000) {
