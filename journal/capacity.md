@@ -24,7 +24,7 @@ one low limit would refuse connections on all that card's peers as `replica_full
 - While a domain has no available card, the fraction is 1: the reserve is for just that time. Otherwise two sites that were sized for one site's loss would refuse new connections after it.
 - A limit falls only after a rebalance. When a second host joins, the first one's cards hold all records until then.
 
-In `repair_of_a_host_stays_within_the_memory_of_the_others`, three hosts with a limit of 300 are filled and one fails. Wrong guess: that a card never admits beyond its limit. With 1,500 SYNs in one burst,
+In `repair_of_a_host_stays_within_the_memory_of_the_others`, three hosts with a limit of 300 are filled and one fails. Without the reserve, the fullest survivor holds 480 records. Wrong guess: that a card never admits beyond its limit. With 1,500 SYNs in one burst,
 cards with a limit of 177 held up to 208, because their own creations and their peers' credit draw on the same free room. The excess is at most the creations in flight, so it matters only for limits of that size.
 
 **Not covered.** A second domain's loss before the first has returned or been removed. A paused card on a single host whose table was filled beyond the capacity: the others
@@ -45,6 +45,9 @@ The HTTP handler polls the cards first, so an increase is checked against the pr
 **The load factor.** A table grows above a load of 0.9 times the card's occupancy, or 0.62. Doubling the limit of a full card would drop that from 0.9 to 0.62, so the next insert into
 each table would rehash it, all within milliseconds. The old threshold therefore holds until the resizer has passed every partition once
 (`higher_record_limit_resizes_full_tables_only_in_the_background`). The arena's address space is now the machine's memory, not a multiple of the first limit.
+
+Four real cards with 9 M connections and 500,000 packets/s went from a capacity of 12 M to 30 M and then 11 M, twice, on an overloaded shared machine. No packet failed, and the worst delays were 46 and 23 ms.
+Each card's tables grew from 589 to 1,406 MiB within 12 s, and shrank to 567 within 8 s. Its resident 1,633 MiB stayed. Returning the arena's free end to the kernel was not built.
 
 ## Cost
 
