@@ -1,3 +1,5 @@
+Its rule is superseded by [one start rule for all three members](etcd-symmetric-start.md). Its arguments against other options still hold.
+
 # The first etcd quorum includes the newest log
 
 ## Problem

@@ -39,6 +39,8 @@ class AdminBackend {
   virtual const BootstrapFiles& get_bootstrap_files() const = 0;
   /// Returns the content of kEtcdWaitFileName, or "".
   virtual std::string read_etcd_wait_record() const = 0;
+  /// Returns whether a process has locked kEtcdOverrideFileName.
+  virtual bool is_etcd_start_overridden() const = 0;
 
   BridgeRegistry& get_bridges() { return bridges_; }
   /// Held from before a policy command is parsed until it ends, so they run in order of arrival.

@@ -240,8 +240,8 @@ json get_bootstrap_files(AdminBackend& backend, const HttpRequest& /*request*/) 
   return content;
 }
 
-json get_etcd_wait(AdminBackend& backend, const HttpRequest& request) {
-  json reply = {{"has_log", get_leadership(backend, request).at("cluster_id") != ""}};
+json get_etcd_wait(AdminBackend& backend, const HttpRequest& /*request*/) {
+  json reply = {{"is_overridden", backend.is_etcd_start_overridden()}};
   if (const std::string record = backend.read_etcd_wait_record(); !record.empty()) {
     reply["record"] = json::parse(record);
   }

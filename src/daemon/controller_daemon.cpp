@@ -1,4 +1,6 @@
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
+#include <sys/file.h>
 
 #include <atomic>
 #include <boost/asio/post.hpp>
@@ -18,6 +20,7 @@
 #include "daemon/store_runner.h"
 #include "daemon/task_queue.h"
 #include "policy/policy_source.h"
+#include "transport/file_descriptor.h"
 
 namespace flowring {
 namespace {
@@ -105,6 +108,13 @@ class ControllerDaemon final : public AdminBackend, private Controller::Listener
     std::string line;
     std::getline(std::ifstream(data_directory / kEtcdWaitFileName), line);
     return line;
+  }
+
+  bool is_etcd_start_overridden() const override {
+    const std::filesystem::path data_directory = config_.controller.data_directory;
+    const FileDescriptor file(
+        ::open((data_directory / kEtcdOverrideFileName).c_str(), O_RDONLY | O_CLOEXEC));
+    return ::flock(file.get(), LOCK_SH | LOCK_NB) != 0 && errno == EWOULDBLOCK;
   }
 
  private:

@@ -15,6 +15,10 @@ inline constexpr const char* kStartRecordFileName = "started-generation";
 /// Exists while the launcher keeps this host's etcd member stopped. See cli/launcher/etcd_start.h.
 inline constexpr const char* kEtcdWaitFileName = "processes/etcd-wait.json";
 
+/// `restart --without-peer` holds an exclusive flock(2) on it, so the override ends with that
+/// process, however it exits.
+inline constexpr const char* kEtcdOverrideFileName = "processes/etcd-override.lock";
+
 inline bool has_start_record(const std::filesystem::path& data_directory,
                              std::uint64_t generation) {
   const std::filesystem::path path = data_directory / kStartRecordFileName;

@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 #include <httplib.h>
 
+#include <algorithm>
+
 #include "admin/http_error.h"
 #include "base/text_file.h"
 
@@ -33,6 +35,12 @@ std::unique_ptr<httplib::SSLClient> make_client(const ClusterDirectory& director
   client->set_ca_cert_path(files.authority);
   client->set_connection_timeout(std::chrono::seconds(2));
   return client;
+}
+
+/// Unlike the client port, the peer port serves before the member has seen a quorum.
+httplib::Result get_from_peer_port(const ClusterDirectory& directory, const EtcdMember& member,
+                                   const std::string& path) {
+  return make_client(directory, {member.ip_address, member.peer_port, member.peer_port})->Get(path);
 }
 
 nlohmann::json call_member_api(httplib::SSLClient& client, const std::string& operation,
@@ -129,10 +137,20 @@ bool is_etcd_healthy(const ClusterDirectory& directory, const EtcdMember& member
 }
 
 bool is_etcd_started(const ClusterDirectory& directory, const EtcdMember& member) {
-  // The client port serves only once the member has seen a quorum.
-  const EtcdMember peer_endpoint{member.ip_address, member.peer_port, member.peer_port};
-  const httplib::Result response = make_client(directory, peer_endpoint)->Get("/version");
+  const httplib::Result response = get_from_peer_port(directory, member, "/version");
   return response && response->status == kHttpOk;
+}
+
+bool is_etcd_member_new(const ClusterDirectory& directory, std::size_t member_index,
+                        const EtcdMember& peer) {
+  using nlohmann::json;
+  const httplib::Result response = get_from_peer_port(directory, peer, "/members");
+  if (!response || response->status != kHttpOk) return false;
+  // An added member has no name, and no member has client URLs, until it has served.
+  return std::ranges::any_of(json::parse(response->body), [&](const json& member) {
+    return member.value("name", "") == get_etcd_process_name(member_index) &&
+           !member.contains("clientURLs");
+  });
 }
 
 bool reset_etcd_member(const ClusterDirectory& directory, const HostState& state,

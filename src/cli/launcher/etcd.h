@@ -39,6 +39,11 @@ bool is_etcd_healthy(const ClusterDirectory& directory, const EtcdMember& member
 /// Returns whether `member` answers its peers, with or without a quorum.
 bool is_etcd_started(const ClusterDirectory& directory, const EtcdMember& member);
 
+/// Returns whether `peer` answers, and lists the member `member_index` as an initial one that has
+/// never served. Only such a member may start without data.
+bool is_etcd_member_new(const ClusterDirectory& directory, std::size_t member_index,
+                        const EtcdMember& peer);
+
 /// Takes one step towards making the stopped member `member_index` a new member without data,
 /// through `peer`. Returns true when it is ready to start. Throws HttpError if etcd refuses for
 /// now.

@@ -1,6 +1,8 @@
 #include "cli/launcher/etcd_start.h"
 
+#include <fcntl.h>
 #include <fmt/core.h>
+#include <sys/file.h>
 
 #include <algorithm>
 #include <cstdio>
@@ -25,11 +27,9 @@ using namespace std::chrono_literals;
 struct WaitRecord {
   RaftPosition log_end = {};
   bool is_excluded = false;
-  /// The operator has accepted a quorum without one peer.
-  bool is_overridden = false;
 };
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WaitRecord, log_end, is_excluded, is_overridden)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WaitRecord, log_end, is_excluded)
 
 std::filesystem::path get_record_path(const ClusterDirectory& directory) {
   return directory.get_path() / kEtcdWaitFileName;
@@ -62,36 +62,47 @@ std::vector<json> query_controllers(const ClusterDirectory& directory, const Hos
   return replies;
 }
 
-/// A controller gets the log from a quorum, or from a process that has never stopped.
-bool has_cluster_log(const json& reply) { return reply.value("has_log", false); }
+/// Asks all members at once, because one that is silent or has never seen a quorum takes seconds.
+bool has_quorum(const ClusterDirectory& directory, const HostState& state) {
+  std::vector<std::future<bool>> requests;
+  requests.reserve(state.etcd_members.size());
+  for (const EtcdMember& member : state.etcd_members) {
+    requests.push_back(
+        std::async(std::launch::async, is_etcd_healthy, std::cref(directory), member));
+  }
+  return std::ranges::any_of(requests, &std::future<bool>::get);
+}
+
+/// The other members of a new cluster have no data, so they cannot wait with an older log.
+bool may_create_cluster(const ClusterDirectory& directory, const HostState& state,
+                        std::size_t index) {
+  return is_only_host(directory) || (index == 0 && is_loopback_address(state.address.ip_address));
+}
 
 /// Returns whether the member `member_index`, whose wait record is `own`, need not be deferred.
 bool can_start_member(const ClusterDirectory& directory, const HostState& state,
                       std::size_t member_index, const WaitRecord& own) {
-  if (own.is_overridden) return true;
   const std::vector<json> replies = query_controllers(directory, state);
   for (std::size_t index = 0; index < replies.size(); ++index) {
-    if (has_cluster_log(replies[index])) return true;
+    if (replies[index].value("is_overridden", false)) return true;
     if (index == member_index || !replies[index].contains("record")) continue;
     const WaitRecord other = replies[index].at("record");
-    if (other.is_excluded || other.is_overridden ||
-        std::pair(other.log_end, index) < std::pair(own.log_end, member_index)) {
+    if (other.is_excluded || std::pair(other.log_end, index) < std::pair(own.log_end, member_index))
       return true;
-    }
   }
-  return false;
+  return has_quorum(directory, state);
 }
 
 bool try_defer_member(const ClusterDirectory& directory, const HostState& state,
                       std::size_t index) {
-  if (index == 0 || !has_etcd_data(directory, index)) return false;
+  if (!has_etcd_data(directory, index) || may_create_cluster(directory, state, index)) return false;
   const WaitRecord record{.log_end = read_raft_log_end(get_etcd_wal_path(directory, index))};
   if (can_start_member(directory, state, index, record)) return false;
   save_wait_record(directory, record);
   // fmt::print() would throw once the terminal is gone.
   std::fprintf(stderr,
                "%s waits for all three controller hosts, because any two may lack the last "
-               "changes\n",
+               "changes. If one will not return, run `flowring restart --without-peer ADDRESS`\n",
                get_etcd_process_name(index).c_str());
   return true;
 }
@@ -104,11 +115,10 @@ std::string find_exclusion_reason(const ClusterDirectory& directory, const HostS
       is_loopback_address(state.address.ip_address)) {
     return {};
   }
-  // A running peer rejects a member without data that has started before.
-  const bool has_peer = std::ranges::any_of(state.etcd_members, [&](const EtcdMember& member) {
-    return is_etcd_started(directory, member);
+  const bool is_new = std::ranges::any_of(state.etcd_members, [&](const EtcdMember& peer) {
+    return is_etcd_member_new(directory, index, peer);
   });
-  return has_peer ? "" : "has no data";
+  return is_new ? "" : "has no data";
 }
 
 void exclude_member(const ClusterDirectory& directory, std::size_t index,
@@ -129,28 +139,29 @@ void start_and_check_members(const ClusterDirectory& directory, const HostState&
                              const std::vector<std::size_t>& indexes, Launch& launch,
                              FileDescriptor* lock = nullptr) {
   const std::vector<EtcdMember>& members = state.etcd_members;
-  const auto is_healthy = [&](const EtcdMember& member) {
-    return is_etcd_healthy(directory, member);
-  };
   const auto is_started = [&](const EtcdMember& member) {
     return is_etcd_started(directory, member);
   };
-  const bool has_quorum = std::ranges::any_of(members, is_healthy);
+  const bool had_quorum = has_quorum(directory, state);
   for (const std::size_t index : indexes) start_member(directory, index, launch);
   if (lock != nullptr) *lock = {};
   try {
     for (const std::size_t index : indexes) {
       launch.wait_until(
-          get_etcd_process_name(index) + (has_quorum ? " has caught up" : " has started"),
-          [&] { return has_quorum ? is_healthy(members[index]) : is_started(members[index]); });
+          get_etcd_process_name(index) + (had_quorum ? " has caught up" : " has started"), [&] {
+            return had_quorum ? is_etcd_healthy(directory, members[index])
+                              : is_started(members[index]);
+          });
     }
   } catch (const ProcessExitError&) {
     std::vector<std::size_t> exited_indexes = indexes;
     std::erase_if(exited_indexes, [&](std::size_t index) {
       return !launch.has_exited(get_etcd_process_name(index));
     });
-    // A peer rejects a member without data also while it has no quorum.
-    const bool has_peer = indexes.size() > 1 || std::ranges::any_of(members, is_started);
+    // Only the other members can replace it, and a new cluster may have none.
+    const bool has_peer = indexes.size() > 1 ||
+                          !may_create_cluster(directory, state, indexes.front()) ||
+                          std::ranges::any_of(members, is_started);
     if (exited_indexes.size() != 1 || !has_peer) throw;
     if (lock != nullptr) *lock = directory.acquire_lock();
     const std::string name = get_etcd_process_name(exited_indexes.front());
@@ -215,6 +226,9 @@ void defer_crashed_etcd_member(const ClusterDirectory& directory, const HostStat
   }
   if (try_defer_member(directory, state, indexes.front())) {
     directory.remove_processes({get_etcd_process_name(indexes.front())});
+  } else {
+    // A power loss may have undone the removal of an earlier record.
+    std::filesystem::remove(get_record_path(directory));
   }
 }
 
@@ -226,6 +240,11 @@ std::optional<std::size_t> find_waiting_etcd_member(const ClusterDirectory& dire
       return index;
   }
   return std::nullopt;
+}
+
+bool has_deferred_etcd_member(const ClusterDirectory& directory, const HostState& state) {
+  const FileDescriptor lock = directory.acquire_lock();
+  return find_waiting_etcd_member(directory, state) && !load_wait_record(directory).is_excluded;
 }
 
 bool advance_etcd_start(const ClusterDirectory& directory, const HostState& state, Launch& launch) {
@@ -257,30 +276,15 @@ void start_etcd_without_peer(const ClusterDirectory& directory, const HostState&
     throw std::runtime_error(
         fmt::format("the controller at address={} answers, so the start can use it", ip_address));
   }
-  // The override ends with this command, or with the start of this host's member.
-  const auto set_override = [&](bool is_overridden) {
-    const FileDescriptor lock = directory.acquire_lock();
-    const bool is_waiting = find_waiting_etcd_member(directory, state).has_value();
-    WaitRecord record = is_waiting ? load_wait_record(directory) : WaitRecord{};
-    record.is_overridden = is_overridden;
-    if (is_waiting || is_overridden) {
-      save_wait_record(directory, record);
-    } else {
-      std::filesystem::remove(get_record_path(directory));
-    }
-  };
+  const std::filesystem::path path = directory.get_path() / kEtcdOverrideFileName;
+  const std::string operation = "cannot lock file=" + path.string();
+  const FileDescriptor override_lock(check_system_call(
+      ::open(path.c_str(), O_RDONLY | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR), operation));
+  check_system_call(::flock(override_lock.get(), LOCK_EX), operation);
   Launch launch(directory, state);
   launch.commit();
-  try {
-    set_override(true);
-    launch.wait_until("the other two controller hosts have a quorum", [&] {
-      return std::ranges::any_of(query_controllers(directory, state), has_cluster_log);
-    });
-  } catch (const std::exception&) {
-    set_override(false);
-    throw;
-  }
-  set_override(false);
+  launch.wait_until("the other two controller hosts have a quorum",
+                    [&] { return has_quorum(directory, state); });
 }
 
 }  // namespace flowring

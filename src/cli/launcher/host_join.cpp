@@ -20,6 +20,9 @@ using nlohmann::json;
 /// Lets `join` and `up` start at the same time on different hosts.
 constexpr std::uint32_t kContactTimeoutSeconds = 15;
 
+/// The configuration that GET /v1/bootstrap last gave. Unlike a process's file, it outlasts `down`.
+constexpr const char* kBootstrapFileName = "bootstrap.toml";
+
 /// Returns the index of the controller that `up --controller-peers` placed at this host's address.
 std::optional<std::size_t> find_local_controller(const HostState& state) {
   if (state.controllers.front().ip_address == state.controllers.back().ip_address)
@@ -96,12 +99,18 @@ DaemonConfig parse_controller_config(const json& bootstrap_files) {
                              "the controller's configuration", MemberRole::kController);
 }
 
-/// Also stores the policy of the controller's start here.
+/// Also stores that configuration, and the policy of the controller's start, here.
 DaemonConfig install_controller_config(const ClusterDirectory& directory, const json& files) {
   DaemonConfig config = parse_controller_config(files);
   config.controller.policy_file =
       files.contains("policy") ? install_policy(directory, files["policy"]) : "";
+  write_text_file(directory.get_path() / kBootstrapFileName, format_daemon_config(config));
   return config;
+}
+
+DaemonConfig load_installed_controller_config(const ClusterDirectory& directory) {
+  const std::filesystem::path path = directory.get_path() / kBootstrapFileName;
+  return parse_daemon_config(read_text_file(path), path.string(), MemberRole::kController);
 }
 
 void copy_cluster_options(const DaemonConfig& source, const PendingStart& pending,
@@ -159,6 +168,19 @@ std::vector<NodeAddress> list_known_controllers(const ClusterDirectory& director
   if (std::erase_if(controllers, is_seed) == 0) controllers.clear();
   controllers.insert(controllers.begin(), seed);
   return controllers;
+}
+
+/// Returns whether this host has been a controller peer of `seed` at `address`, and has kept the
+/// options of that start. Two peers can then start the cluster without the first host.
+bool can_start_without_contact(const ClusterDirectory& directory, const NodeAddress& seed,
+                               const NodeAddress& address) {
+  if (!std::filesystem::exists(directory.get_path() / kBootstrapFileName) ||
+      list_known_controllers(directory, seed).size() == 1) {
+    return false;
+  }
+  const HostState previous_state = directory.load_host_state();
+  return previous_state.address.ip_address == address.ip_address &&
+         list_local_etcd_members(previous_state).size() == 1;
 }
 
 /// Returns the `timeouts` that a host may raise: none if `up --set` chose one of them.
@@ -233,18 +255,25 @@ void join_cluster(const ClusterDirectory& directory, const JoinOptions& options)
   fmt::print(stderr, "contacting {}\n", format_admin_url(seed));
   AdminClient client(list_known_controllers(directory, seed), key);
   json files;
-  launch.wait_until(
-      "the controller answers",
-      [&] { return !(files = client.call_any_controller("/v1/bootstrap")).is_null(); },
-      kContactTimeoutSeconds);
+  try {
+    launch.wait_until(
+        "the controller answers",
+        [&] { return !(files = client.call_any_controller("/v1/bootstrap")).is_null(); },
+        kContactTimeoutSeconds);
+  } catch (const WaitTimeoutError& error) {
+    if (!can_start_without_contact(directory, seed, state.address)) throw;
+    fmt::print(stderr, "warning: starting with the options of the last `join`: {}\n", error.what());
+  }
+  const bool has_contact = !files.is_null();
   get_unused_key_marker(host.key_file, key).remove_file();
   get_only_host_marker(directory.get_path(), key).remove_file();
-  const DaemonConfig source = install_controller_config(directory, files);
+  const DaemonConfig source = has_contact ? install_controller_config(directory, files)
+                                          : load_installed_controller_config(directory);
   copy_cluster_options(source, pending, state);
   launch.wait_until("a controller has checked the memory", [&] {
-    copy_record_limit(client.call_any_controller("/v1/capacity"), state);
+    if (has_contact) copy_record_limit(client.call_any_controller("/v1/capacity"), state);
     // The cards of a returning host replace their predecessors.
-    if (client.list_host_members(state.address.host).empty()) {
+    if (has_contact && client.list_host_members(state.address.host).empty()) {
       check_new_cards(client, state, counts, options.weight);
     } else {
       check_memory(machine, counts, scale_record_limit(state.record_limit, options.weight));
@@ -255,7 +284,9 @@ void join_cluster(const ClusterDirectory& directory, const JoinOptions& options)
   directory.save_host_state(state);
   pending.min_timeouts = select_raisable_timeouts(
       choose_timeouts(machine, count_cards_per_core(machine, state.cpu_layout, counts),
-                      measure_min_round_trip(key, state.address.ip_address, source.address)),
+                      has_contact
+                          ? measure_min_round_trip(key, state.address.ip_address, source.address)
+                          : Duration{}),
       source.controller);
   const StartOutcome outcome = finish_host_start(
       directory, host, pending, /*may_need_other_hosts=*/true, state, launch, std::move(lock));

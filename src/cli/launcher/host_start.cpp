@@ -148,13 +148,18 @@ StartOutcome finish_host_start(const ClusterDirectory& directory, const HostOpti
   HostStarter starter(directory, state, launch);
   const StartWatcher& watcher = starter.get_watcher();
   lock = {};  // `down` may end a long wait.
+  const TimePoint start_time = Clock::now();
   const auto can_return_early = [&] {
-    if (options.skips_wait) {
-      return starter.has_all_cards() || watcher.get_wait_duration() >= kMaxForegroundWaitWithNoWait;
-    }
     const StartReport& report = watcher.get_report();
-    return watcher.get_wait_duration() >=
-               std::min<Duration>(kMaxForegroundWait, options.timeout_s * 500ms) &&
+    // A controller that has the log of a running cluster gives no wait reason.
+    const Duration wait_duration =
+        report.admits_cards() && has_deferred_etcd_member(directory, state)
+            ? Clock::now() - start_time
+            : watcher.get_wait_duration();
+    if (options.skips_wait) {
+      return starter.has_all_cards() || wait_duration >= kMaxForegroundWaitWithNoWait;
+    }
+    return wait_duration >= std::min<Duration>(kMaxForegroundWait, options.timeout_s * 500ms) &&
            (may_need_other_hosts || !report.is_stop_proven) &&
            is_later_start(directory, state, pending.is_join, report);
   };

@@ -66,6 +66,12 @@ bool HostStarter::advance_start() {
   }
   watcher_.confirm_local_exits();
   const bool has_etcd_members = advance_etcd_start(directory_, state_, launch_);
+  if (has_deferred_etcd_member(directory_, state_)) {
+    // No card can join without a quorum.
+    const FileDescriptor lock = acquire_lock();
+    ensure_client_config();
+    return false;
+  }
   if (!report.admits_cards()) return false;
   remove_misdirected_cards(members);
   start_missing_cards(members);

@@ -70,7 +70,9 @@ void print_start_summary(const ClusterDirectory& directory, const ClusterOptions
   std::string summary = describe_started_cards(plan.counts, outcome);
   if (report.is_started) {
     AdminClient client = directory.connect();
-    if (!options.host.skips_wait) warn_about_short_timeouts(client, plan.timeouts);
+    // The settings need a leader, which a start that continues in the background may lack.
+    if (outcome.has_joined && !options.host.skips_wait)
+      warn_about_short_timeouts(client, plan.timeouts);
     summary += fmt::format(" for {} connections", check_capacity(options, plan, client));
   }
   fmt::print("{}\ndirectory: {}\ncontroller: {}\n", summary, directory.get_path().string(),
