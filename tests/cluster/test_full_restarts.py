@@ -177,7 +177,7 @@ def test_host_with_an_empty_disk_waits_for_the_etcd_quorum(deployment):
     cut_all_power(deployment)
     third_host.replace_disk()
     commands = [first_host.start_unit(), third_host.start_unit()]
-    wait_until(lambda: "already been bootstrapped" in third_host.read_logs("etcd"))
+    assert any("etcd-3 has no data" in line for line in commands[1].stderr)
     finish_commands([second_host.start_unit(), *commands])
     assert count_cards_by_host(deployment) == [3, 3, 3]
     assert third_host.run_json("settings", "show")["unconfirmed_quota_percent"] == 21
