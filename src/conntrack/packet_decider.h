@@ -51,6 +51,21 @@ inline RecordState get_initial_state(PacketKind kind, std::uint8_t protocol,
   }
 }
 
+/// Sets kExactAgeFlag if the next packet, should there be one, normally changes the record's state.
+/// The flag then costs no write of its own.
+template <typename Address>
+void mark_if_transient(const FlowKey<Address>& key, RecordValue& value) {
+  const auto is_closing = [&] {
+    return is_sctp_state(value.state)
+               ? get_sctp_state(value.state) != SctpState::kEstablished
+               : value.state >= RecordState::kTimeWait && is_fully_closed(value);
+  };
+  if (is_unconfirmed(value.state) || is_closing() ||
+      (value.state == RecordState::kReplied && is_dns_exchange(key, value))) {
+    value.mark_exact_age();
+  }
+}
+
 /// The arguments and the result of one decide_packet() call.
 template <typename Address>
 class PacketDecider {
@@ -395,5 +410,29 @@ class PacketDecider {
   const DevicePathId path_id_;
   Decision& decision_;
 };
+
+/// As decide_packet(), with an `existing` of nullptr. The usual packets skip the branches on their
+/// protocol and kind, which are unpredictable.
+template <typename Address>
+Decision decide_without_record(const Request<Address>& request, const TrackerRules& rules,
+                               std::uint32_t now_ms, DevicePathId path_id) {
+  const bool is_tcp = request.key.protocol == ip_protocol::kTcp;
+  const bool is_data = request.get_kind() == PacketKind::kData;
+  const bool is_syn = is_tcp & (request.get_kind() == PacketKind::kTcpSyn);
+  const bool is_datagram = (request.key.protocol == ip_protocol::kUdp) & is_data;
+  Decision decision = {{}, kNoRule, kNotFoundVerdict, RecordChange::kNone};
+  PacketDecider<Address> decider(request, rules, now_ms, path_id, decision);
+  if (static_cast<int>(is_syn) + static_cast<int>(is_datagram) != 0) {
+    constexpr std::array kStates = {RecordState::kUnreplied, RecordState::kSynSent};
+    if (decider.admit_connection(nullptr, kStates[static_cast<std::size_t>(is_syn)])) {
+      mark_if_transient(request.key, decision.value);
+    }
+  } else if (is_tcp && is_data && !rules.is_pickup_enabled) {
+    decider.reject_unknown_packet();
+  } else {
+    decision = decide_packet(request, nullptr, rules, now_ms, {path_id, 0});
+  }
+  return decision;
+}
 
 }  // namespace flowring

@@ -92,11 +92,6 @@ Decision decide_packet(const Request<Address>& request, const RecordValue* exist
                        const TrackerRules& rules, std::uint32_t now_ms,
                        DevicePathIds path_ids = {});
 
-/// As decide_packet(), with an `existing` of nullptr.
-template <typename Address>
-Decision decide_without_record(const Request<Address>& request, const TrackerRules& rules,
-                               std::uint32_t now_ms, DevicePathId path_id);
-
 /// Returns true if a replica needs `after` for more than its idle time and acknowledgement numbers.
 bool has_state_change(const RecordValue& before, const RecordValue& after);
 

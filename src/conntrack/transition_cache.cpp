@@ -4,7 +4,6 @@
 #include <cstring>
 
 #include "conntrack/packet_decider.h"
-#include "conntrack/resent_packet.h"
 #include "conntrack/timeout_history.h"
 
 namespace flowring {
@@ -21,24 +20,16 @@ Transition compute_transition(const RecordValue& value, std::uint8_t flags, std:
       value.has_lost_acks()) {
     return {};
   }
-  Decision decision = decide_packet(request, &value, rules, now_ms);
-  log_ignored_reset(request, decision);
+  const Decision decision = decide_packet(request, &value, rules, now_ms);
   const auto direction = static_cast<std::size_t>(request.is_reversed());
   const Transition transition{
       decision.value.get_state_word(),
-      decision.change,
       static_cast<std::uint8_t>(decision.value.max_ack[direction] != value.max_ack[direction]),
       static_cast<std::uint8_t>(decision.value.last_seen_ms != value.last_seen_ms),
-      !has_state_change(value, decision.value),
-      is_unconfirmed(value.state) && !is_unconfirmed(decision.value.state),
-      is_confirmation(value.state, decision.value.state)};
+      describe_update(request, value, decision)};
   const RecordValue computed = transition.compute_value(value, direction != 0, sequence, now_ms);
-  // A record that becomes unconfirmed needs admission, which reads the key.
-  const bool is_cacheable =
-      !decision.depends_on_key && decision.verdict == kFoundVerdict &&
-      (decision.change == RecordChange::kLocal || decision.change == RecordChange::kWrite) &&
-      (is_unconfirmed(value.state) || !is_unconfirmed(decision.value.state)) &&
-      std::memcmp(&computed, &decision.value, sizeof computed) == 0;
+  const bool is_cacheable = !decision.depends_on_key && decision.verdict == kFoundVerdict &&
+                            std::memcmp(&computed, &decision.value, sizeof computed) == 0;
   return is_cacheable ? transition : Transition{};
 }
 

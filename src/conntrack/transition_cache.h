@@ -3,10 +3,38 @@
 #include <array>
 #include <cstdint>
 
-#include "conntrack/protocol_state.h"
-#include "conntrack/tracker.h"
+#include "conntrack/resent_packet.h"
 
 namespace flowring {
+
+/// What the owner must know of a decision that continues a record's connection.
+struct RecordUpdate {
+  /// kLocal or kWrite, or kNone if the decision is of another kind.
+  RecordChange change = RecordChange::kNone;
+  /// See has_state_change().
+  bool keeps_state : 1 = false;
+  /// See is_unconfirmed(). No update enters such a state, which would need admission.
+  bool leaves_quota : 1 = false;
+  bool is_confirmation : 1 = false;
+  /// See WriteResult::is_reset.
+  bool is_reset : 1 = false;
+};
+
+/// `decision` is that of decide_packet() for `request`, which is not re-sent, and the live `value`.
+template <typename Address>
+RecordUpdate describe_update(const Request<Address>& request, const RecordValue& value,
+                             Decision decision) {
+  log_ignored_reset(request, decision);
+  const bool was_unconfirmed = is_unconfirmed(value.state);
+  const bool stays_unconfirmed = is_unconfirmed(decision.value.state);
+  if ((decision.change != RecordChange::kLocal && decision.change != RecordChange::kWrite) ||
+      decision.is_new_record || (stays_unconfirmed && !was_unconfirmed)) [[unlikely]] {
+    return {};
+  }
+  return {decision.change, !has_state_change(value, decision.value),
+          was_unconfirmed && !stays_unconfirmed, is_confirmation(value.state, decision.value.state),
+          depends_on_local_state(request)};
+}
 
 /// The effect of a TCP segment that is accepted as established, by the policy's established rule.
 struct Transition {
@@ -25,15 +53,10 @@ struct Transition {
 
   /// See RecordValue::get_state_word().
   std::uint32_t state_word = 0;
-  /// kLocal or kWrite. With kNone, only decide_packet() can decide the segment.
-  RecordChange change = RecordChange::kNone;
   std::uint8_t stores_sequence = 0;
   std::uint8_t restarts_timer = 0;
-  /// See has_state_change().
-  bool keeps_state : 1 = false;
-  /// See is_unconfirmed(). No Transition enters such a state.
-  bool leaves_quota : 1 = false;
-  bool is_confirmation : 1 = false;
+  /// With RecordChange::kNone, only decide_packet() can decide the segment.
+  RecordUpdate update;
 };
 
 /// Memoizes decide_packet() for the TCP segments whose decision needs no key. The state machine

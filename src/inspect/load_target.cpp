@@ -3,7 +3,7 @@
 #include <fmt/core.h>
 
 #include "base/check.h"
-#include "conntrack/tracker.h"
+#include "conntrack/packet_decider.h"
 #include "inspect/record_commands.h"
 #include "packet/flow_hasher.h"
 

@@ -100,7 +100,7 @@ class BatchProcessor {
   void prefetch_outputs() const;
   void prefetch_group(std::span<const Lookup> lookups);
   template <typename Address>
-  void execute_misses(MissList<Address>& list, const Batch* batch, TimePoint now);
+  [[gnu::flatten]] void execute_misses(MissList<Address>& list, const Batch* batch, TimePoint now);
   void execute_hits(const Batch* batch, TimePoint now);
 
   template <typename Function>
@@ -112,8 +112,6 @@ class BatchProcessor {
   template <typename Visitor>
   void visit_groups(const Visitor& visit) const;
   static const Batch* find_batch(const Batch* batch, const Lookup& lookup);
-  template <typename Address>
-  bool restore_request(const Lookup& lookup, const Slot& slot, Request<Address>& request) const;
   std::span<Verdict> get_verdicts(const Batch& batch) {
     return std::span(verdicts_).subspan(batch.first_index, batch.get_request_count());
   }

@@ -5,14 +5,36 @@
 #include <cstring>
 #include <optional>
 
+#include "conntrack/packet_decider.h"
 #include "conntrack/transition_cache.h"
 #include "service/datapath/request_executor.h"
 #include "table/lookup_batch.h"
 
 namespace flowring {
 
+/// Returns false, and sets only the flags of the key, for a short IPv6 request without an entry.
+template <typename Address>
+[[gnu::always_inline]] inline bool restore_request(const PartitionStore& store,
+                                                   const Lookup& lookup, const Slot& slot,
+                                                   Request<Address>& request) {
+  const KeyRemainder* remainder = lookup.find_remainder();
+  if (kIsIpv6<Address> && remainder == nullptr && !slot.is_empty()) {
+    remainder = store.get_view(*lookup.id, true).get_remainder(slot);
+  }
+  const bool has_key = !kIsIpv6<Address> || remainder != nullptr;
+  if (has_key) {
+    request.key =
+        store.get_table_context().get_hasher().restore_key<Address>(*lookup.id, remainder);
+  }
+  request.key.flags = lookup.flags;
+  request.id = *lookup.id;
+  request.sequence = lookup.sequence;
+  request.is_authenticated = kIsIpv6<Address> && lookup.is_authenticated;
+  return has_key;
+}
+
 /// Runs the most frequent requests that the steady path leaves, with the effects that they would
-/// have in the RequestExecutor: first packets, unknown segments, and segments that change their
+/// have in the RequestExecutor: first packets, unknown segments, and packets that change their
 /// record. See journal/short-write-path.md.
 ///
 /// Each method takes an authorized `lookup` that no unkeyed request precedes. It returns a verdict,
@@ -43,8 +65,9 @@ class ShortPath {
   /// Call after the RequestExecutor has run a request, which it may have refused.
   void update_write_flags(TimePoint now) { write_flags_ = executor_.get_write_flags(now); }
 
-  /// Returns true if apply_miss() takes such a request: a datagram or a segment, sent once.
-  static bool accepts_miss(const Lookup& lookup) {
+  /// Returns true for a datagram or a segment that is sent for the first time. apply_miss()
+  /// requires one.
+  static bool accepts_request(const Lookup& lookup) {
     return (lookup.flags & ~request_format::kReversed) <= static_cast<int>(PacketKind::kTcpRstAck);
   }
 
@@ -92,28 +115,53 @@ class ShortPath {
     return kDeferredReply;
   }
 
-  /// `bool answer_steady(const Lookup&)` is the steady path. This method decrypts no key.
+  /// `bool answer_steady(const Lookup&)` is the steady path.
   template <typename SteadyPath>
   std::optional<Verdict> apply_hit(const Lookup& lookup, const RequestOrigin& origin,
                                    const SteadyPath& answer_steady, TimePoint now) {
     PartitionHeader& header = store_.get_header(store_.to_partition(*lookup.id));
-    std::optional<Verdict> reply;
-    if ((lookup.slot->value.local_flags & RecordValue::kSteadyFlag) != 0) {
+    const RecordValue& value = lookup.slot->value;
+    if ((value.local_flags & RecordValue::kSteadyFlag) != 0) {
       replicator_.mark_clean_if_acknowledged(header, *lookup.slot);
       if (answer_steady(lookup)) {
-        reply = count_verdict(kEstablishedVerdict);
+        policy_.count_rule_hits(policy_.get_established_rule_index());
+        return count_verdict(kEstablishedVerdict);
       }
     }
-    if (!reply && can_find_transition(lookup, header, now)) [[likely]] {
-      reply = apply_transition(lookup, header, origin, now);
+    if (!header.has_ordinary_replica() || lookup.is_authenticated || has_other_key(lookup))
+        [[unlikely]] {
+      return std::nullopt;
     }
-    if (reply) [[likely]] {
-      policy_.count_rule_hits(policy_.get_established_rule_index());
+    const Packet packet{origin.target, origin.ring_version, origin.packet_number};
+    const std::uint32_t now_ms = to_tick_ms(now);
+    if (is_tcp_state(value.state) && policy_.get_rules().is_validated(value) &&
+        now_ms - value.last_seen_ms < idle_limits_ms_[to_limit_index(value.state)]) [[likely]] {
+      const Transition transition = transitions_.find_transition(
+          value, lookup.flags, lookup.sequence, policy_.get_rules(), now_ms);
+      if (transition.update.change != RecordChange::kNone &&
+          admission_.get_control().record_unsampled_transition(
+              lookup.id->get_hash(), transition.update.is_confirmation)) [[likely]] {
+        policy_.count_rule_hits(policy_.get_established_rule_index());
+        return update_record(
+            lookup, header, packet, kEstablishedVerdict,
+            transition.compute_value(value, lookup.is_reversed(), lookup.sequence, now_ms),
+            transition.update, now);
+      }
     }
-    return reply;
+    return lookup.is_ipv6
+               ? apply_hit_with_key<Ipv6Address>(lookup, header, packet, origin.device_path_id, now)
+               : apply_hit_with_key<Ipv4Address>(lookup, header, packet, origin.device_path_id,
+                                                 now);
   }
 
  private:
+  /// The part of a RequestOrigin that a write needs.
+  struct Packet {
+    ReplyTarget target;
+    RingVersion ring_version;
+    std::uint64_t number;
+  };
+
   static constexpr Verdict kEstablishedVerdict =
       make_verdict(Action::kAccept, Reason::kEstablished);
 
@@ -139,50 +187,60 @@ class ShortPath {
     return refusal;
   }
 
-  bool can_find_transition(const Lookup& lookup, const PartitionHeader& header,
-                           TimePoint now) const {
-    const RecordValue& value = lookup.slot->value;
-    const auto has_same_remainder = [&] {
-      return std::memcmp(&lookup.get_remainder(),
-                         store_.get_view(*lookup.id, true).get_remainder(*lookup.slot),
-                         sizeof(KeyRemainder)) == 0;
-    };
-    return is_tcp_state(value.state) &&
-           to_tick_ms(now) - value.last_seen_ms < idle_limits_ms_[to_limit_index(value.state)] &&
-           policy_.get_rules().is_validated(value) && !lookup.is_authenticated &&
-           header.has_ordinary_replica() && (lookup.remainder_offset == 0 || has_same_remainder());
+  bool has_other_key(const Lookup& lookup) const {
+    return lookup.remainder_offset != 0 &&
+           std::memcmp(&lookup.get_remainder(),
+                       store_.get_view(*lookup.id, true).get_remainder(*lookup.slot),
+                       sizeof(KeyRemainder)) != 0;
   }
 
-  std::optional<Verdict> apply_transition(const Lookup& lookup, PartitionHeader& header,
-                                          const RequestOrigin& origin, TimePoint now) {
-    Slot& slot = *lookup.slot;
-    const Transition transition = transitions_.find_transition(
-        slot.value, lookup.flags, lookup.sequence, policy_.get_rules(), to_tick_ms(now));
-    const RecordValue value = transition.compute_value(slot.value, lookup.is_reversed(),
-                                                       lookup.sequence, to_tick_ms(now));
-    if (transition.change != RecordChange::kWrite) [[unlikely]] {
-      if (transition.change == RecordChange::kNone) {
-        return std::nullopt;
-      }
-      slot.value = value;
-      return output_commit_.defer_if_dirty(header, slot, origin.target, origin.ring_version,
-                                           kEstablishedVerdict)
-                 ? kDeferredReply
-                 : count_verdict(kEstablishedVerdict);
-    }
-    if (!admission_.get_control().record_unsampled_transition(
-            lookup.id->get_hash(), transition.is_confirmation)) [[unlikely]] {
+  template <typename Address>
+  [[gnu::noinline, gnu::flatten]] std::optional<Verdict> apply_hit_with_key(const Lookup& lookup,
+                                                                            PartitionHeader& header,
+                                                                            Packet packet,
+                                                                            DevicePathId path_id,
+                                                                            TimePoint now) {
+    const TrackerRules& rules = policy_.get_rules();
+    const RecordValue& value = lookup.slot->value;
+    // The RequestExecutor applies promotions and earlier timeouts to the value.
+    if (!accepts_request(lookup) || !value.is_live() || value.has_lost_acks() ||
+        to_tick_ms(now) - value.last_seen_ms >= store_.get_min_promotion_age_ms(now) ||
+        !rules.timeout_history->is_empty()) [[unlikely]] {
       return std::nullopt;
     }
+    Request<Address> request;
+    restore_request(store_, lookup, *lookup.slot, request);
+    const DevicePathIds path_ids{path_id,
+                                 store_.get_device_path_id(header, lookup.is_ipv6, *lookup.slot)};
+    const Decision decision = decide_packet(request, &value, rules, to_tick_ms(now), path_ids);
+    const RecordUpdate update = describe_update(request, value, decision);
+    if (update.change == RecordChange::kNone || decision.device_path_id != path_ids.record)
+        [[unlikely]] {
+      return std::nullopt;
+    }
+    admission_.get_control().record_transition(request, value, decision.value, now);
+    policy_.count_rule_hits(decision.rule_index);
+    return update_record(lookup, header, packet, decision.verdict, decision.value, update, now);
+  }
+
+  Verdict update_record(const Lookup& lookup, PartitionHeader& header, const Packet& packet,
+                        Verdict verdict, const RecordValue& value, RecordUpdate update,
+                        TimePoint now) {
+    Slot& slot = *lookup.slot;
+    if (update.change == RecordChange::kLocal) [[unlikely]] {
+      slot.value = value;
+      return output_commit_.defer_if_dirty(header, slot, packet.target, packet.ring_version,
+                                           verdict)
+                 ? kDeferredReply
+                 : count_verdict(verdict);
+    }
     const DevicePathId path_id = store_.get_device_path_id(header, lookup.is_ipv6, slot);
-    const WriteResult result =
-        write_flags_.make_result(origin.packet_number, kEstablishedVerdict, slot.value, path_id,
-                                 is_tcp_reset(lookup.get_kind()), false);
+    const WriteResult result = write_flags_.make_result(packet.number, verdict, slot.value, path_id,
+                                                        update.is_reset, false);
     replicator_.update_record(header, slot,
                               {slot.id, value, lookup.is_ipv6, path_id, nullptr, &result},
-                              transition.keeps_state, transition.leaves_quota, now);
-    output_commit_.await_sole_replica(header, origin.target, origin.ring_version,
-                                      kEstablishedVerdict);
+                              update.keeps_state, update.leaves_quota, now);
+    output_commit_.await_sole_replica(header, packet.target, packet.ring_version, verdict);
     return kDeferredReply;
   }
 

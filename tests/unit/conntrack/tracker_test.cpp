@@ -1,3 +1,4 @@
+#include "conntrack/packet_decider.h"
 #include "policy/policy_source.h"
 #include "unit/conntrack/tracker_fixture.h"
 

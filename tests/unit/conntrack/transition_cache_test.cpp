@@ -5,7 +5,7 @@
 #include <random>
 
 #include "conntrack/timeout_history.h"
-#include "tracker_fixture.h"
+#include "unit/conntrack/tracker_fixture.h"
 
 namespace flowring {
 namespace {
@@ -32,7 +32,7 @@ class TransitionCacheTest : public TrackerFixture<Ipv6Address> {
     }
     const Transition transition =
         cache_.find_transition(value, request.key.flags, request.sequence, rules, now_ms);
-    if (transition.change == RecordChange::kNone) {
+    if (transition.update.change == RecordChange::kNone) {
       return false;
     }
     Decision expected = decide_packet(request, &value, rules, now_ms, path_ids);
@@ -40,8 +40,8 @@ class TransitionCacheTest : public TrackerFixture<Ipv6Address> {
     EXPECT_EQ(
         to_bytes(transition.compute_value(value, request.is_reversed(), request.sequence, now_ms)),
         to_bytes(expected.value));
-    EXPECT_EQ(transition.change, expected.change);
-    EXPECT_EQ(transition.keeps_state, !has_state_change(value, expected.value));
+    EXPECT_EQ(transition.update.change, expected.change);
+    EXPECT_EQ(transition.update.keeps_state, !has_state_change(value, expected.value));
     EXPECT_EQ(expected.verdict, make_verdict(Action::kAccept, Reason::kEstablished));
     EXPECT_EQ(expected.rule_index, rules.policy->get_established_rule_index());
     EXPECT_EQ(expected.device_path_id, path_ids.record);
