@@ -20,7 +20,8 @@ Transition compute_transition(const RecordValue& value, std::uint8_t flags, std:
       value.has_lost_acks()) {
     return {};
   }
-  const Decision decision = decide_packet(request, &value, rules, now_ms);
+  Decision decision = decide_packet(request, &value, rules, now_ms);
+  log_ignored_reset(request, decision);
   const auto direction = static_cast<std::size_t>(request.is_reversed());
   const Transition transition{
       decision.value.get_state_word(),

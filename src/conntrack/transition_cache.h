@@ -20,11 +20,10 @@ struct RecordUpdate {
   bool is_reset : 1 = false;
 };
 
-/// `decision` is that of decide_packet() for `request`, which is not re-sent, and the live `value`.
+/// `decision` is the owner's for `request`, which is not re-sent, and the live `value`.
 template <typename Address>
 RecordUpdate describe_update(const Request<Address>& request, const RecordValue& value,
-                             Decision decision) {
-  log_ignored_reset(request, decision);
+                             const Decision& decision) {
   const bool was_unconfirmed = is_unconfirmed(value.state);
   const bool stays_unconfirmed = is_unconfirmed(decision.value.state);
   if ((decision.change != RecordChange::kLocal && decision.change != RecordChange::kWrite) ||

@@ -23,8 +23,9 @@ template <typename Address>
   }
   const bool has_key = !kIsIpv6<Address> || remainder != nullptr;
   if (has_key) {
-    request.key =
-        store.get_table_context().get_hasher().restore_key<Address>(*lookup.id, remainder);
+    // An assignment would load the key while the stores of its fields are pending.
+    ::new (&request.key) FlowKey<Address>(
+        store.get_table_context().get_hasher().restore_key<Address>(*lookup.id, remainder));
   }
   request.key.flags = lookup.flags;
   request.id = *lookup.id;
@@ -212,7 +213,8 @@ class ShortPath {
     restore_request(store_, lookup, *lookup.slot, request);
     const DevicePathIds path_ids{path_id,
                                  store_.get_device_path_id(header, lookup.is_ipv6, *lookup.slot)};
-    const Decision decision = decide_packet(request, &value, rules, to_tick_ms(now), path_ids);
+    Decision decision = decide_packet(request, &value, rules, to_tick_ms(now), path_ids);
+    log_ignored_reset(request, decision);
     const RecordUpdate update = describe_update(request, value, decision);
     if (update.change == RecordChange::kNone || decision.device_path_id != path_ids.record)
         [[unlikely]] {
