@@ -61,6 +61,7 @@ void LoadClient::open_connections(std::uint32_t count) {
     wait_for_pending_count(0);
   }
   saved_count_ = opened_count_ = count;
+  unreplied_indexes_.clear();
   if (take_report().accepted_packet_count != std::uint64_t{2} * count) {
     throw Violation("{} had connections refused before its load started", name);
   }
@@ -72,12 +73,12 @@ void LoadClient::set_packet_rate(double packets_per_second) {
 }
 
 void LoadClient::start_flood(double packets_per_second) {
-  reply_index_ = saved_count_;
+  is_flooding_ = true;
   set_packet_rate(packets_per_second);
 }
 
 void LoadClient::start_reset_flood(double packets_per_second, std::uint32_t tuple_count) {
-  reply_index_ = reply_index_.value_or(saved_count_);
+  is_flooding_ = true;
   flood_tuple_count_ = tuple_count;
   set_packet_rate(packets_per_second);
 }
@@ -101,16 +102,15 @@ void LoadClient::submit_due_packets() {
   for (; next_due_time_ <= environment_.get_time() &&
          submitted_count_ - initial_count < max_burst_size_;
        next_due_time_ += packet_interval_) {
-    const bool is_opening = reply_index_ ? submitted_count_ % kPacketsPerFloodReply != 0
+    const bool is_opening = is_flooding_ ? submitted_count_ % kPacketsPerFloodReply != 0
                                          : submitted_count_ % kPacketsPerNewConnection == 0;
-    while (reply_index_ && unsaved_indexes_.contains(*reply_index_)) {
-      ++*reply_index_;
-    }
+    const bool is_first_reply = !is_opening && is_flooding_ && !unreplied_indexes_.empty();
     if (!(is_opening && flood_tuple_count_ != 0
               ? submit_flood_segment(opened_count_ % flood_tuple_count_, Purpose::kFloodSyn)
           : is_opening ? submit_packet(opened_count_, false, Purpose::kOpening, next_due_time_)
-          : reply_index_
-              ? submit_packet((*reply_index_)++, true, Purpose::kSaved, next_due_time_)
+          : is_first_reply
+              ? submit_packet(unreplied_indexes_.extract(unreplied_indexes_.begin()).value(), true,
+                              Purpose::kSaved, next_due_time_)
               : submit_packet(random.draw_integer(0, saved_count_ - 1), random.draw_boolean(0.5),
                               Purpose::kSaved, next_due_time_))) {
       return;
@@ -132,7 +132,7 @@ bool LoadClient::submit_packet(std::uint32_t connection_index, bool is_reply, Pu
   descriptor.protocol = ip_protocol::kUdp;
   const std::uint64_t packet_id =
       kPurposeCount * due_time.time_since_epoch().count() + static_cast<std::uint64_t>(purpose);
-  if (purpose == Purpose::kOpening && !reply_index_) {
+  if (purpose == Purpose::kOpening) {
     opening_indexes_[packet_id] = connection_index;
   }
   return core_.submit((connection_index + (is_reply ? 1 : 0)) % core_.get_ingress_count(),
@@ -176,8 +176,8 @@ void LoadClient::record_result(const PacketResult& result) {
   const bool is_saved = purpose == Purpose::kSaved;
   const TimePoint due_time{Duration(result.packet_id / kPurposeCount)};
   if (const auto opening = opening_indexes_.extract(result.packet_id);
-      opening && action != Action::kAccept) {
-    unsaved_indexes_.insert(opening.mapped());
+      opening && action == Action::kAccept) {
+    unreplied_indexes_.insert(opening.mapped());
   }
   if (action == Action::kRefused || action == Action::kTimeout) {
     ++(is_saved ? report_.failed_saved_packet_count : report_.failed_connection_count);

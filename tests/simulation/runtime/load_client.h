@@ -57,12 +57,11 @@ class LoadClient final : public Process {
   const std::uint64_t max_burst_size_;
   std::uint32_t saved_count_ = 0;
   std::uint32_t opened_count_ = 0;
-  /// During a flood, the next connection to get its first reply.
-  std::optional<std::uint32_t> reply_index_;
-  /// By packet id, the connections whose first packet preceded the flood and has no result yet.
+  bool is_flooding_ = false;
+  /// By packet id, the connections whose first packet has no result yet.
   std::map<std::uint64_t, std::uint32_t> opening_indexes_;
-  /// Those whose first packet then failed. They get no reply.
-  std::set<std::uint32_t> unsaved_indexes_;
+  /// Those whose first packet was accepted. During a flood they get their replies, oldest first.
+  std::set<std::uint32_t> unreplied_indexes_;
   std::uint32_t flood_tuple_count_ = 0;
   std::uint64_t submitted_count_ = 0;
   Duration packet_interval_{};
