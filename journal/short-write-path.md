@@ -55,5 +55,38 @@ Instructions per packet, on the owner and the replica together, by the method of
 | `TransitionCache`, and dirty records that stay steady | 1,513 | 1,909 |
 | `insert_record()` and `update_record()`, which know what a general write must test; results built in registers; no `StagedRequest` | 1,341 | 1,683 |
 | A hit that is not steady is not decoded twice | 1,311 | 1,687 |
+| The loops of first packets inlined. `gnu::flatten` on a template's definition had no effect, because a caller preceded it | 1,302 | 1,606 |
 
-`mobile` fell from 337 to 275 instructions per packet, of which 138 are the steady lookup.
+`mobile` fell from 337 to 275 instructions per packet, of which 138 are the steady lookup, and to 272 when other packets with a record, mostly first replies of UDP, got the short path with their key.
+With 180 packets per cycle in place of 4,300 it fell from 560 to 507, and `misses` from 617 to 549.
+
+## Prefetches, and what each line costs
+
+Whole runs on the shared machine differed by 40%. So a temporary build drew a variant for each chunk of lookups, and timed all that follows the steady path, on the owner.
+Cells are ns per request, for three cards on one CPU under `bench/run.py compare`. Equal code differed by about 3%.
+
+| Prefetch of the header and the write number | `first-packets` | `short-tcp` |
+|---|---|---|
+| In a loop of their own | 205, 208, 215 | 181, 180, 191 |
+| That, and again four requests ahead | 178, 182, 184 | 136, 143, 140 |
+| Only four requests ahead | 177, 178, 177 | 144, 143, 150 |
+| Between the decisions of first packets | 174, 182, 178 | 150, 139, 147 |
+| **In the loop that sorts a group, with the slot** | 175, 177, 167 | 142, 134, 141 |
+
+The first row was a wrong guess, and the first version of the short path had it: that T4 ran at 0.76 times 09ed483. A tight loop is right for the tables, whose prefetches wait for page walks.
+These mostly hit the TLB, so the loop issued them faster than the core accepts them. The profile showed it as a quarter of a creation's time on the first load of the header.
+
+| Further variant, at another time | `first-packets` | `short-tcp` | `mobile`, one thread | Kept |
+|---|---|---|---|---|
+| None | 171, 172, 175 | 87, 86, 89 | 145, 145, 138 | |
+| Segments do not compare their remainder | 170, 172, 168 | 80, 83, 98 | 143, 140, 135 | No: at most 5%, for a documented check |
+| No result log on the owner, which is incorrect | 159, 168, 164 | 77, 81, 84 | 145, 141, 137 | |
+| No prefetch of the write number | 197, 195, 204 | 87, 93, 96 | 193, 179, 183 | No |
+| Groups of 16 | 174, 172, 169 | 87, 84, 106 | 145, 145, 140 | No |
+| Groups of 64 | 177, 177, 171 | 82, 83, 95 | 146, 140, 138 | No |
+| No `prefetch_outputs()` | 168, 168, 168 | 90, 83, 86 | 144, 141, 137 | No: these cards have 2 or 5 peers, and it is meant for 47 |
+| Remainders again between the decisions | 168, 167, 167 | 90, 87, 88 | 148, 143, 137 | No |
+| Remainders in the sorting loop | 167, 167, 175 | 87, 89, 98 | 145, 145, 139 | No |
+
+**One append for the stream, the result and the waiting verdict was not built.** The row without a result log bounds its gain at 4 to 8% of the owner's write. The three have different lifetimes:
+an item and a verdict are dropped after one round trip, so their buffers stay cached, and a result lives for two seconds. One log would write 100 bytes to memory for each write in place of 40, and the replica needs a log of results anyway.
