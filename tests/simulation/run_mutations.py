@@ -80,8 +80,8 @@ MUTATIONS = {
         "service/datapath/batch_processor.cpp", "& ~FlowKey<Ipv4Address>::kReversedFlag) == 0",
         "& FlowKey<Ipv4Address>::kKindMask) == 0"),
     "ignored_reset_write": Edit(
-        "service/datapath/request_executor.cpp",
-        "log_ignored_reset(staged.request, staged.decision);", ""),
+        "conntrack/resent_packet.h", "RecordChange::kLocal && depends_on_local_state(request)",
+        "RecordChange::kLocal && depends_on_local_state(request) && false"),
     "reset_result_on_last_card": Edit(
         "service/datapath/request_executor_last_card.cpp", "if (needs_result)",
         "if (needs_result && false)"),
