@@ -33,3 +33,51 @@ the remainders of all IPv6 slots. `SweepFilter` looks up the idle time of a reco
 
 Wrong guess: that halving the instructions per slot would shorten the scan. It takes 7 ns per line before and after, also with twice the prefetch distance, so memory limits it.
 A time per group of slots would skip nothing, because each active TCP record must be checked 10 s after its last packet. An idle UDP record is still decrypted in each pass, because only its key tells it from DNS.
+
+## Messages between cards
+
+With 16 cards, the links' functions had 15% of all samples, so small messages seemed to be the cost. [`experiments/link_variants.patch`](experiments/link_variants.patch)
+changes the variant every 125 ms within one run at full size, on an idle Zen 3 guest. Cells are M requests/s, with standard errors of about 2.1, 0.4 and 1.2. Brackets have the M stream messages/s.
+
+| Variant | 16 + 14 embedded, while records expire | The same, `short-tcp` | Chassis |
+|---|---|---|---|
+| **Unchanged (kept):** four small messages per round trip, at most 100 us apart | 42.8 (2.00) | 15.3 | 53.9 (2.41) |
+| Two, at most 400 us apart | 45.0 (1.63) | 15.4 | 54.6 |
+| One per round trip | 43.2 (0.74) | 15.5 | 55.0 (1.24) |
+| Duty cycles of at least 20 us | 43.9 (1.83) | 15.4 | 53.5 |
+| Of at least 80 us | 43.3 (1.32) | 15.2 | 53.8 |
+| That, and one message per round trip | 42.2 (0.57) | 14.4 | 51.5 |
+| Ordinary stores for messages of up to 1 KB | 42.0 | 15.0 | 54.8 |
+| `pause` in the idle loops | 42.1 | 14.9 | 51.2 |
+
+**A wrong guess: no variant gains.** The samples came from the cards with spare time. On the two busiest cards of each period, all links together took under 5%, because a saturated card's
+long cycles already make its messages large. For the same reason the fixed cost of a duty cycle was left alone.
+
+## The replica
+
+Of `apply_items`, 61% waited for the partition's third cache line, which its prefetch had stopped covering; [the partition's header](short-write-path.md) ended that. Another tenth
+was a copy of a temporary `LoggedResult`, which waited for all earlier stores.
+
+A temporary build then drew a variant for each duty cycle, and timed the handling of its messages ([`experiments/replica_prefetches.patch`](experiments/replica_prefetches.patch) is the last set).
+Four cards had 4 M to 23 M entries. Cells are the time per item relative to the previous loop, which prefetched the header, two buckets and the remainders of one item in 55 instructions.
+
+| Variant | `first-packets` | `short-tcp` |
+|---|---|---|
+| **Headers while the addresses are computed, then slots and remainders in a loop of 7 instructions (kept)** | 0.97 | 0.93 |
+| The same, with the headers in that short loop | 1.01 | 0.97 |
+| Headers in one short loop with the views | 1.2 | 1.12 |
+| Headers in a short loop at the end | 1.11 | 1.06 |
+| No prefetch of the views | 1.06 | 1.07 |
+| A load in place of the home bucket's prefetch | 1.17 | 1.24 |
+| The second bucket only if the first is full | 1.00 | 1.02 |
+| One line of remainders | 1.08 | 1.04 |
+| `prefetchw`; `prefetcht1` | 1.01; 1.00 | 1.00; 1.00 |
+| Groups of 16; of 64 | 0.99; 1.03 | 1.00; 1.03 |
+| Against bursts of 32: bursts of 16, 8 and 1, up to 16 items ahead | 1.03, 1.04, 1.44 | 1.04, 1.08, 1.39 |
+| Against the kept loop: no branch on the family, or on the time of a change | 1.01, 1.00 | 1.00, 1.01 |
+
+Three sets of experiments were wasted on the wrong guess that short loops of slot prefetches lose. They all had the third row's loop too: without page walks to slow it down, a loop overflows the core's miss buffers, and
+the excess prefetches are dropped.
+
+The kept loop, the direct store of the result and a byte of flags in place of bit fields together took 9 to 10% off the replica's samples in `first-packets` and 7 to 8% in `short-tcp` (two pairs of runs each, relative
+to the generator's samples), and 24 of its 330 instructions per item.

@@ -185,8 +185,7 @@ class ServiceCard::Implementation final : public MemberAgent::Listener {
           message.bytes.size() >= sizeof(StreamHeader)) {
         byte_count += message.bytes.size();
         prefetch_object(stream_senders_.emplace_back(peers_.find_peer(message.sender)));
-        stream_receiver_.prefetch_partitions(
-            ByteReader(message.bytes.subspan(sizeof(StreamHeader))));
+        stream_receiver_.prefetch_views(message.bytes.subspan(sizeof(StreamHeader)));
       }
     }
     stream_receiver_.prefetch_slots();

@@ -79,18 +79,22 @@ struct TableView {
   KeyRemainder* get_remainder(const Slot& slot) const {
     return reinterpret_cast<KeyRemainder*>(slots) - 1 - (&slot - slots);
   }
-  /// Starts loading the remainders of `slot` and the `kCount` - 1 slots after it, or else, unless
-  /// `is_needed`, that slot. Branch-free. `slot` may belong to a previous allocation of the table.
-  template <std::size_t kCount = 1>
-  void prefetch_remainder(const Slot& slot, bool is_needed = true) const {
-    constexpr std::size_t kSize = kCount * sizeof(KeyRemainder);
+  /// Returns the start of the remainders of `slot` and the `kCount` - 1 slots after it, or else,
+  /// unless `is_needed`, that slot. Branch-free, and only for prefetching: `slot` may belong to a
+  /// previous allocation of the table.
+  template <std::size_t kCount>
+  const void* get_remainder_bytes(const Slot& slot, bool is_needed) const {
     const auto start = reinterpret_cast<std::uintptr_t>(slots);
     const auto address = reinterpret_cast<std::uintptr_t>(&slot);
     const std::uintptr_t distance =
-        (address - start) / sizeof(Slot) * (sizeof(Slot) + sizeof(KeyRemainder)) + kSize;
-    const std::uintptr_t first = address - distance * static_cast<std::uintptr_t>(is_needed);
-    prefetch_line(std::bit_cast<const void*>(first));
-    prefetch_line(std::bit_cast<const void*>(first + kSize - 1));
+        (address - start) / sizeof(Slot) * get_slot_size(true) + kCount * sizeof(KeyRemainder);
+    return std::bit_cast<const void*>(address - distance * static_cast<std::uintptr_t>(is_needed));
+  }
+  /// Starts loading those bytes, for `slot` alone.
+  void prefetch_remainder(const Slot& slot, bool is_needed = true) const {
+    const void* bytes = get_remainder_bytes<1>(slot, is_needed);
+    prefetch_line(bytes);
+    prefetch_line_at<sizeof(KeyRemainder) - 1>(bytes);
   }
 
   /// As find_slot(), from a `slot` between the home slot of `id` and the result.

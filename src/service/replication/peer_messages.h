@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <cstddef>
 #include <cstdint>
 #include <cstring>
@@ -52,8 +53,8 @@ struct StreamHeader {
 };
 
 enum class ItemType : std::uint8_t {
-  // An EntryItem, a KeyRemainder if `remainder_count` is 1, and a WriteResult if `result_count` is
-  // 1. `argument` is the version of a policy that permits the record, or 0.
+  // An EntryItem, and the KeyRemainder and the WriteResult that its `flags` announce. `argument` is
+  // the version of a policy that permits the record, or 0.
   kWrite = 0,       ///< Rules 4 and 7.
   kCreate = 1,      ///< A kWrite that uses one CreateCredit.
   kMergeEntry = 2,  ///< Rule 10.
@@ -75,10 +76,18 @@ enum class ItemType : std::uint8_t {
 };
 
 struct ItemHeader {
+  /// Bits of `flags`, which only an entry has.
+  static constexpr std::uint8_t kIpv6Flag = 0x01;
+  static constexpr std::uint8_t kRemainderFlag = 0x02;
+  static constexpr std::uint8_t kResultFlag = 0x04;
+
+  bool is_entry() const { return type <= ItemType::kMergeEntry; }
+  bool is_ipv6() const { return (flags & kIpv6Flag) != 0; }
+  bool has_remainder() const { return (flags & kRemainderFlag) != 0; }
+  bool has_result() const { return (flags & kResultFlag) != 0; }
+
   ItemType type{};
-  std::uint8_t is_ipv6 : 1 = 0;
-  std::uint8_t remainder_count : 1 = 0;
-  std::uint8_t result_count : 6 = 0;
+  std::uint8_t flags = 0;
   std::uint16_t partition = 0;
   RingVersion term = 0;
   /// The `created_version` of the copy that receives, or requests, the data.
@@ -88,7 +97,7 @@ struct ItemHeader {
 
 constexpr ItemHeader make_item_header(ItemType type, PartitionId partition, RingVersion term,
                                       RingVersion copy_version, std::uint32_t argument = 0) {
-  return {type, 0, 0, 0, static_cast<std::uint16_t>(partition), term, copy_version, argument};
+  return {type, 0, static_cast<std::uint16_t>(partition), term, copy_version, argument};
 }
 
 /// The replicated part of an Entry. From `max_ack` on, it has the layout of a RecordValue.
@@ -128,6 +137,13 @@ struct EntryItem {
     }
   }
 };
+
+/// Returns the size of an EntryItem and of what follows it. Branch-free.
+constexpr std::size_t get_entry_size(std::uint8_t flags) {
+  static_assert(sizeof(KeyRemainder) == sizeof(WriteResult));
+  const unsigned part_flags = flags & (ItemHeader::kRemainderFlag | ItemHeader::kResultFlag);
+  return sizeof(EntryItem) + std::popcount(part_flags) * sizeof(WriteResult);
+}
 
 static_assert(sizeof(LeaseRequest) == 24 && sizeof(LeaseGrant) == 24 && sizeof(StreamHeader) == 40);
 static_assert(sizeof(ItemHeader) == 16);

@@ -24,7 +24,7 @@ class StreamReceiver {
 
   /// Queues the first items for prefetch_slots(), which loads their partitions and slots. Call it
   /// for all messages of a cycle first, so that the cache misses of many small messages overlap.
-  void prefetch_partitions(ByteReader reader);
+  void prefetch_views(ByteSpan items);
   void prefetch_slots();
 
   /// Returns false, after applying the items before it, on a malformed item.
@@ -33,6 +33,14 @@ class StreamReceiver {
   std::uint64_t get_discarded_write_count() const { return discarded_write_count_; }
 
  private:
+  /// An item that awaits prefetch_slots(), which fills in the last two members.
+  struct PendingEntry {
+    const EntryItem* item;
+    const TableView* view;
+    const Slot* home;
+    const void* remainders;
+  };
+
   PartitionHeader* find_addressed_partition(const ItemHeader& item) const;
   bool is_current_write(const PartitionHeader& partition, const ItemHeader& item) const;
   void apply_entry(const EntryItem& item, std::uint32_t now_ms);
@@ -54,8 +62,7 @@ class StreamReceiver {
   CopyRequester& requester_;
   CopySender& sender_;
   ProgressReporter& reporter_;
-  /// They await prefetch_slots().
-  Fifo<const EntryItem*> pending_items_;
+  Fifo<PendingEntry> pending_entries_;
   std::uint64_t discarded_write_count_ = 0;
 };
 
