@@ -34,6 +34,15 @@ the remainders of all IPv6 slots. `SweepFilter` looks up the idle time of a reco
 Wrong guess: that halving the instructions per slot would shorten the scan. It takes 7 ns per line before and after, also with twice the prefetch distance, so memory limits it.
 A time per group of slots would skip nothing, because each active TCP record must be checked 10 s after its last packet. An idle UDP record is still decrypted in each pass, because only its key tells it from DNS.
 
+Deletions then took a fifth of the cards' time under `--profile short-tcp --connections 0 --packet-rate 2e6 --duration 36 --service-cards 4 --partitions 4096 --record-limit 5000000 --cycle-period 600`, for a seventh of the writes.
+Each missed the cache for its write number. Each erasure missed for the remainder that it moves, which the filter's first version no longer loaded.
+
+| | Samples of expiry per sample of the owners' packet work, two runs |
+|---|---|
+| The filter alone | 0.83, 0.75 |
+| Prefetching the write number and two remainders of each candidate | 0.67, 0.62 |
+| Also inlining a table's whole sweep, which computes each timeout once | 0.53, 0.57 |
+
 ## Messages between cards
 
 With 16 cards, the links' functions had 15% of all samples, so small messages seemed to be the cost. [`experiments/link_variants.patch`](experiments/link_variants.patch)

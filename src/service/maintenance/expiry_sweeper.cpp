@@ -4,6 +4,7 @@
 #include <bit>
 #include <utility>
 
+#include "base/prefetch.h"
 #include "service/partition/record_expiry.h"
 
 namespace flowring {
@@ -32,16 +33,12 @@ std::span<Slot> get_group(const RecordTable& table, std::size_t first_index) {
   return slots.first(std::min(SweepFilter::kMaxSlotCount, slots.size()));
 }
 
-bool has_keyed_timeout(const RecordValue& value, const TrackerRules& rules) {
-  return !is_tcp_state(value.state) || !rules.timeouts->port_overrides.empty() ||
-         !rules.timeout_history->is_empty();
-}
-
 /// Returns `visit(key)`. Decrypts the key only if the record's timeout depends on it.
 template <typename Visitor>
 auto visit_timeout_key(const RecordTable& table, const Slot& slot, const TrackerRules& rules,
                        const Visitor& visit) {
-  if (!has_keyed_timeout(slot.value, rules)) {
+  if (is_tcp_state(slot.value.state) && rules.timeouts->port_overrides.empty() &&
+      rules.timeout_history->is_empty()) {
     return visit(FlowKey<Ipv4Address>{});
   }
   return table.read_entry(slot, [&](const auto& entry) { return visit(entry.key); });
@@ -179,22 +176,26 @@ void ExpirySweeper::schedule_step(std::int64_t scanned_slot_count, TimePoint now
   }
 }
 
-/// Applies the filter to the group from `first_index`, and starts loading the candidates' keys.
+/// Applies the filter to the group from `first_index`, and starts loading what the candidates need.
 std::uint64_t ExpirySweeper::find_candidates(const Partition& partition, const RecordTable& table,
                                              std::size_t first_index, TimePoint now) const {
   const std::span group = get_group(table, first_index);
   const std::uint64_t candidates =
       filter_.find_candidates(group, partition.get_promotion_age_ms(now), to_tick_ms(now));
-  for (std::uint64_t mask = table.is_ipv6() ? candidates : 0; mask != 0; mask &= mask - 1) {
+  for (std::uint64_t mask = candidates; mask != 0; mask &= mask - 1) {
     const Slot& slot = group[std::countr_zero(mask)];
-    table.get_view().prefetch_remainder(slot, has_keyed_timeout(slot.value, rules_));
+    replicator_.prefetch_write_number(slot.id.get_hash());
+    // An erasure moves the next remainder to this one.
+    const void* remainders = table.get_view().get_remainder_bytes<2>(slot, table.is_ipv6());
+    prefetch_line(remainders);
+    prefetch_line_at<2 * sizeof(KeyRemainder) - 1>(remainders);
   }
   return candidates;
 }
 
 /// Returns true if `visit` has reached the end of the table.
-bool ExpirySweeper::sweep_table(Partition& partition, const RecordTable& table, Visit& visit,
-                                Budget& budget, TimePoint now) {
+[[gnu::flatten]] bool ExpirySweeper::sweep_table(Partition& partition, const RecordTable& table,
+                                                 Visit& visit, Budget& budget, TimePoint now) {
   const std::span slots = table.get_slots();
   if (std::exchange(visit.slot_count, slots.size()) != slots.size()) {
     visit.run_start_index = visit.slot_index = 0;  // The table is new, or has been resized.
@@ -224,7 +225,7 @@ bool ExpirySweeper::sweep_table(Partition& partition, const RecordTable& table, 
     const std::uint32_t entry_count = table.get_entry_count();
     std::uint64_t mask = has_next_mask ? next_mask : find_candidates(partition, table, index, now);
     has_next_mask = budget.slot_count > std::ssize(group);
-    if (has_next_mask) {  // The keys of the next group load meanwhile.
+    if (has_next_mask) {  // Its prefetches complete meanwhile.
       next_mask = find_candidates(partition, table, index + group.size(), now);
     }
     for (; mask != 0; mask &= mask - 1) {

@@ -95,9 +95,10 @@ std::uint64_t SweepFilter::find_candidates(std::span<const Slot> slots,
       const bool is_steady = (value.local_flags & RecordValue::kSteadyFlag) != 0;
       const std::uint32_t min_idle_ms =
           std::max(promotion_age_ms, kAckReplicationAgeMs * static_cast<std::uint32_t>(is_steady));
-      const bool may_lack_packets =
-          value.is_live() & !value.has_exact_age() & (now_ms - value.last_seen_ms >= min_idle_ms);
-      mask |= std::uint64_t{may_lack_packets} << index;
+      const bool is_live = value.is_live();
+      const bool has_exact_age = value.has_exact_age();
+      const bool is_idle = now_ms - value.last_seen_ms >= min_idle_ms;
+      mask |= static_cast<std::uint64_t>(is_live & !has_exact_age & is_idle) << index;
     }
   }
   return mask;
