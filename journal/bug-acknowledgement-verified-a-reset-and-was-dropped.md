@@ -34,7 +34,17 @@ The checker does not excuse it.
 
 `ResentAcknowledgementTest` has three schedules that failed the history check before, and two that must not time out. The mutation is `number_that_verified_a_reset`.
 
-## Cost
+## The checker's exception, and the direction of the RST
 
-The steady path is unchanged. The bit comes from the result's policy version, which now has 19. Setting it costs about 12 instructions for each write: `service_card_benchmark --profile first-packets` with 200,000 writes
+The checker first excused any re-sent segment beside a concurrent RST and a concurrent SYN, SYN-ACK, deletion or policy load. It now requires an RST that may have been checked against the segment's number,
+and an event after it that may have ended the connection, judged by that event's verdict. A policy load counts only if it denies the flow.
+It does not require the RST's number to equal the segment's: that an RST is stale or unverified also depends on the number that it finds.
+
+The narrower check failed seed 131000029. The owner indexed both numbers that an RST found, although an RST is checked only against its receiver's. So a client's segment timed out beside the client's own RST,
+as 3 of the 5 excused timeouts in 1,500 seeds did. The result now has the RST's direction, in another bit of the policy version. Under callgrind, 199,700 writes of `service_card_benchmark` take 5 instructions more each
+with `first-packets` (1,718.1 M against 1,717.2 M, including the setup), and 8 with `short-tcp` (1,635.5 M against 1,633.9 M).
+
+## Cost of the first change
+
+The steady path is unchanged. The bit comes from the result's policy version, which then had 19. Setting it costs about 12 instructions for each write: `service_card_benchmark --profile first-packets` with 200,000 writes
 takes 1,135.6 M under callgrind instead of 1,133.2 M, including its setup.

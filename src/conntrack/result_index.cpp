@@ -85,14 +85,13 @@ bool ResultIndex::has_concurrent_reset(PartitionId partition,
 
 void ResultIndex::PartitionIndex::add_reset(const LoggedResult& logged) {
   const WriteResult& result = logged.result;
-  for (const bool is_reversed : {false, true}) {
-    const std::uint32_t number = result.previous_max_ack[static_cast<std::size_t>(is_reversed)];
-    std::vector<const LoggedResult*>& last_resets = resets[{logged.flow_tag, is_reversed, number}];
-    std::erase_if(last_resets, [&](const LoggedResult* reset) {
-      return have_same_ingress(reset->result.packet_number, result.packet_number);
-    });
-    last_resets.push_back(&logged);
-  }
+  const std::size_t ack_index = result.checked_ack_mask >> 1U;
+  std::vector<const LoggedResult*>& last_resets =
+      resets[{logged.flow_tag, ack_index != 0, result.previous_max_ack[ack_index]}];
+  std::erase_if(last_resets, [&](const LoggedResult* reset) {
+    return have_same_ingress(reset->result.packet_number, result.packet_number);
+  });
+  last_resets.push_back(&logged);
 }
 
 /// The result has the results of the last `max_age_ms`.
@@ -125,7 +124,7 @@ const ResultIndex::PartitionIndex& ResultIndex::update_index(const ResultChain& 
         &index.nodes
              .try_emplace({logged.flow_tag, logged.result.packet_number}, Node{logged, last_node})
              .first->second;
-    if (logged.result.is_reset != 0) {
+    if (logged.result.checked_ack_mask != 0) {
       index.add_reset(last_node->logged);
     }
   }

@@ -13,7 +13,7 @@ namespace flowring {
 /// What a copy keeps of a packet that wrote its record, for the later attempts of that packet and
 /// of those before it (rule 18).
 struct WriteResult {
-  static constexpr unsigned kPolicyVersionBitCount = 19;
+  static constexpr unsigned kPolicyVersionBitCount = 18;
   static constexpr std::uint32_t kPolicyVersionMask = (1U << kPolicyVersionBitCount) - 1;
   /// The bytes of a RecordValue from its `state` to its `local_flags`.
   static constexpr std::size_t kStateOffset = offsetof(RecordValue, shared_flags) - 1;
@@ -40,8 +40,9 @@ struct WriteResult {
   std::uint32_t previous_device_path_id : 8 = 0;
   /// The write left no record.
   std::uint32_t is_deletion : 1 = 0;
-  /// The packet was an RST, so its effect may depend on `previous_max_ack`.
-  std::uint32_t is_reset : 1 = 0;
+  /// 0 unless the packet was an RST. Bit `n` is set if it was checked against
+  /// `previous_max_ack[n]`.
+  std::uint32_t checked_ack_mask : 2 = 0;
   /// See RecentRefusals.
   std::uint32_t follows_refusal : 1 = 0;
   /// Of the policy that decided the packet. See Policy::filters_established() and TrackerRules.

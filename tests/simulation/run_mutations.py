@@ -75,7 +75,7 @@ MUTATIONS = {
     "next_write_after_a_gap": Edit(
         "conntrack/resent_packet.h", "verdict && *verdict != decision.verdict", "false"),
     "number_that_verified_a_reset": Edit(
-        "conntrack/result_index.cpp", "logged.result.is_reset != 0", "false"),
+        "conntrack/result_index.cpp", "logged.result.checked_ack_mask != 0", "false"),
     "resent_steady_packet": Edit(
         "service/datapath/batch_processor.cpp", "& ~FlowKey<Ipv4Address>::kReversedFlag) == 0",
         "& FlowKey<Ipv4Address>::kKindMask) == 0"),

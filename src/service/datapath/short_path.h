@@ -105,8 +105,8 @@ class ShortPath {
       return refuse_record(request, refusal, now);
     }
     policy_.count_rule_hits(decision.rule_index);
-    const WriteResult result =
-        write_flags_.make_result(origin.packet_number, decision.verdict, {}, 0, false, false);
+    const WriteResult result = write_flags_.make_result(origin.packet_number, decision.verdict, {},
+                                                        0, false, false, false);
     replicator_.insert_record(
         header, slot,
         {request.id, decision.value, kIsIpv6<Address>, decision.device_path_id,
@@ -237,8 +237,8 @@ class ShortPath {
                  : count_verdict(verdict);
     }
     const DevicePathId path_id = store_.get_device_path_id(header, lookup.is_ipv6, slot);
-    const WriteResult result = write_flags_.make_result(packet.number, verdict, slot.value, path_id,
-                                                        update.is_reset, false);
+    const WriteResult result = write_flags_.make_result(
+        packet.number, verdict, slot.value, path_id, update.is_reset, lookup.is_reversed(), false);
     replicator_.update_record(header, slot,
                               {slot.id, value, lookup.is_ipv6, path_id, nullptr, &result},
                               update.keeps_state, update.leaves_quota, now);

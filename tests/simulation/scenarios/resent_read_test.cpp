@@ -146,6 +146,17 @@ TEST_F(ResentAcknowledgementTest, it_is_dropped_if_the_reset_found_a_later_numbe
   EXPECT_EQ(wait_for_second_attempts(acknowledgement_), std::vector{kDropUnknown});
 }
 
+// An RST is checked only against the number of its receiver.
+TEST_F(ResentReadTest, segment_is_dropped_after_a_reset_of_its_own_direction) {
+  open_connection();
+  ASSERT_EQ(decide_packet(kData), kAcceptEstablished);
+  lose_verdicts();
+  const auto first = submit_packet(kData);
+  ASSERT_EQ(decide_packet(kReset, kSecondIngress), kAcceptEstablished);
+  ASSERT_EQ(decide_packet(kDelete, kSecondIngress), kAcceptEstablished);
+  EXPECT_EQ(wait_for_second_attempts(first), std::vector{kDropUnknown});
+}
+
 class VerdictOrderTest : public Scenario {
  protected:
   /// Returns another flow of the partition. If `shares_low_bits`, the owner cannot tell the numbers

@@ -136,17 +136,17 @@ TEST_F(TransitionCacheTest, values_and_results_from_words_have_the_layout_of_the
 
   TrackerRules rules = get_rules();
   rules.policy_version = 0x7654321;
-  for (unsigned bit = 0; bit < 3; ++bit) {
+  for (unsigned bit = 0; bit < 4; ++bit) {
     const WriteResult result =
         WriteFlags(rules, bit == 0)
-            .make_result(9, kIndeterminateVerdict, value, 5, bit == 1, bit == 2);
+            .make_result(9, kIndeterminateVerdict, value, 5, bit % 2 == 1, bit == 3, bit == 2);
     EXPECT_EQ(result.packet_number, 9);
     EXPECT_EQ(result.verdict, kIndeterminateVerdict);
     EXPECT_EQ(result.get_previous_value().get_state_word(), value.get_state_word());
     EXPECT_EQ(result.previous_max_ack, value.max_ack);
     EXPECT_EQ(result.previous_device_path_id, 5);
     EXPECT_EQ(result.follows_refusal, bit == 0);
-    EXPECT_EQ(result.is_reset, bit == 1);
+    EXPECT_EQ(result.checked_ack_mask, (std::array{0, 2, 0, 1}).at(bit));
     EXPECT_EQ(result.is_deletion, bit == 2);
     EXPECT_EQ(result.filters_established, 0);
     EXPECT_EQ(result.drops_invalid_packets, 1);
