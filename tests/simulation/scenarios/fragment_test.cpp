@@ -156,17 +156,35 @@ TEST_F(FragmentScenarioTest, datagram_of_a_saved_connection_survives_a_failover)
   EXPECT_THAT(verdicts_, Each(Optional(kAcceptEstablished)));
 }
 
-TEST_F(FragmentScenarioTest, datagram_does_not_expire_while_its_last_request_waits_for_a_lease) {
-  const Settings& settings = cluster_.config.settings;
-  share_last_fragment();
-  cut_link(b_, a_);
-  environment_.run_for(settings.lease_duration);
-  submit_first_fragment();
-  environment_.run_for(settings.max_hold / 2);
-  EXPECT_THAT(verdicts_, Each(Eq(std::nullopt)));
+/// The owner has the last fragment, and holds the request of the first one for lack of a lease.
+class HeldFragmentRequestTest : public FragmentScenarioTest {
+ protected:
+  void SetUp() override {
+    const Settings& settings = cluster_.config.settings;
+    const TimePoint expiry_time = environment_.get_time() + settings.max_hold * 7 / 8;
+    share_last_fragment();
+    cut_link(b_, a_);
+    environment_.run_for(settings.lease_duration);
+    submit_first_fragment();
+    environment_.run_for(expiry_time - kMargin - environment_.get_time());
+    ASSERT_THAT(verdicts_, Each(Eq(std::nullopt)));
+  }
+
+  static constexpr Duration kMargin = 50ms;
+};
+
+TEST_F(HeldFragmentRequestTest, datagram_passes_after_a_repair_shortly_before_its_expiry) {
   crash_and_repair(b_, c_);
   simulation_.wait_for_results();
   EXPECT_THAT(verdicts_, Each(Optional(kAcceptNew)));
+}
+
+TEST_F(HeldFragmentRequestTest, datagram_expires_and_no_fragment_passes_after_a_later_repair) {
+  environment_.run_for(2 * kMargin);
+  EXPECT_EQ(verdicts_[1], kDropUnknown);
+  crash_and_repair(b_, c_);
+  simulation_.wait_for_results();
+  EXPECT_THAT(verdicts_[0], Optional(testing::AnyOf(kDropUnknown, kTimeout)));
 }
 
 TEST_F(FragmentScenarioTest, datagram_survives_a_cut_that_delays_one_of_its_fragments) {
