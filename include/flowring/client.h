@@ -22,9 +22,13 @@ struct ClientOptions {
   std::chrono::milliseconds connect_timeout{5000};
   /// Once this many packets await a verdict, submit() takes no more.
   std::size_t max_pending_packet_count = std::size_t{1} << 20U;
-  /// The calling thread has a core to itself, so wait() polls without yielding before it sleeps.
+  /// wait() polls without yielding before it sleeps, which saves a system call in each poll; that
+  /// gain was not measured. Off because it delays other threads on the core, so set it only for a
+  /// thread that has a core to itself. See journal/idle-strategy.md.
   bool has_dedicated_core = false;
-  /// Uses only this host's interface cards while one is available, which saves a network hop.
+  /// Uses only this host's interface cards while one is available, which saves a network hop. Off
+  /// because those cards then carry all of this host's load, so set it if each host has enough for
+  /// its own clients. The figures of journal/host-path.md use it.
   bool prefers_local_cards = false;
 };
 

@@ -23,13 +23,19 @@ struct TransportConfig {
   bool uses_shared_memory = true;
   /// The size of the largest IP packet to send.
   std::size_t mtu = 1500;
-  /// If not 0, messages for members on other hosts pass through relays, which keeps datagrams
-  /// large. Every host has `relay_count` of them, at consecutive ports from this one.
+  /// If not 0, messages for other hosts pass through each host's `relay_count` relays, at
+  /// consecutive ports from this one. With 16 cards a host, that carried 6.2 to 7.4 M packets/s
+  /// against 2.4 M. Off because each host must run them; `up` does, off loopback. See
+  /// journal/host-path.md.
   std::uint16_t relay_port = 0;
   std::uint32_t relay_count = 1;
   /// If true, the relay sends this node's messages at once, without combining them with later ones.
+  /// Off because packets need full datagrams (journal/host-path.md); a controller sets it, since a
+  /// failover waits for its messages.
   bool sends_urgent_messages = false;
-  /// If true, the node answers probe_local_peer() for the id of its address, with any transport.
+  /// If true, the node answers probe_local_peer() for the id of its address, with any transport, so
+  /// the supervisor can restart it if it hangs. Only a controller sets it: a hung card is failed
+  /// over, and keeps its copies. See journal/supervisor.md.
   bool answers_probes = false;
   /// If true, a backlogged cycle reads twice as much from shared memory, even from one link. An
   /// interface card then sends larger messages and gains 10%. Other nodes need short cycles for

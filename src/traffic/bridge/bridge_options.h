@@ -36,6 +36,8 @@ struct BridgeOptions {
   std::vector<int> cpus;
   /// The limit, for each thread, on frames that await a verdict.
   std::size_t buffer_bytes = 64'000'000;
+  /// Takes a link down while its frames cannot be forwarded. Off because it needs CAP_NET_ADMIN;
+  /// set it if the adjacent routers have another path. See journal/bridge-operation.md.
   bool propagates_link_state = false;
   Steering steering = Steering::kStandalone;
   /// Forwards over ten times as many frames per core. Off because it takes the devices from the

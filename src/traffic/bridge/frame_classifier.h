@@ -11,9 +11,12 @@ namespace flowring::bridge {
 struct ClassifierOptions {
   /// EtherTypes that are forwarded without a verdict, in addition to ARP.
   std::vector<std::uint16_t> passed_ether_types;
-  /// If true, the policy decides neighbor and multicast listener discovery too.
+  /// If true, the policy decides neighbor and multicast listener discovery too. Off because IPv6
+  /// then stops under a policy without rules for them; set it if yours has such rules.
   bool filters_neighbor_discovery = false;
-  /// If true, a frame's zone is its first VLAN id other than 0, and not `zone`.
+  /// If true, a frame's zone is its first VLAN id other than 0, and not `zone`. Off because a reply
+  /// in another VLAN then finds no record; set it if VLANs reuse addresses. See
+  /// journal/bug-priority-tag-crosses-vlan-zones.md.
   bool uses_vlan_zones = false;
   std::uint16_t zone = 0;
 };

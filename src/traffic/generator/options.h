@@ -77,8 +77,11 @@ struct GeneratorOptions {
   std::uint32_t window_size = 0;
   /// The most consecutive packets of one family that a worker sends to one interface card.
   std::optional<std::uint32_t> burst_size;
+  /// See ClientOptions::prefers_local_cards. Set it if every host runs a generator.
   bool prefers_local_cards = false;
-  /// Each worker is an embedded interface card.
+  /// Each worker is an embedded interface card, which saves a copy and two hops: 11 carried 451 M
+  /// packets/s. Off so that a run measures the cluster's interface cards; set it to measure an
+  /// application that steers. See journal/embedded-steering.md.
   bool is_embedded = false;
 
   double timeline_interval_s = 1;

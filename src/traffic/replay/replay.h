@@ -32,6 +32,8 @@ struct ReplayOptions {
   std::optional<double> speed;
   std::uint16_t zone = 0;
   bool is_routed = true;  ///< See CapturedFrame.
+  /// Verification gives a corrupt packet the verdict of Linux. Off because offloads can leave wrong
+  /// checksums in a capture of valid traffic; use it for a capture of the wire. See ChecksumMode.
   ChecksumMode checksum_mode = ChecksumMode::kIgnore;
   ReplayDevices devices;
   /// Called every few seconds.
