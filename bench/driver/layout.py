@@ -11,10 +11,10 @@ CHASSIS_INGRESS_CORE_COUNT = 11
 # New connections a second in the chassis and the embedded layout.
 CONNECTION_RATE = 2e6
 # With N service cards, `flowring up` requires up to N / (N - 1) times as much.
-BYTES_PER_CONNECTION = 320
+BYTES_PER_CONNECTION = 200
 # It also requires up to these, whatever the capacity.
 BYTES_PER_CARD = 70e6
-BYTES_PER_HOST = 300e6
+BYTES_PER_HOST = 420e6
 
 
 @dataclass(frozen=True)
