@@ -90,3 +90,27 @@ the excess prefetches are dropped.
 
 The kept loop, the direct store of the result and a byte of flags in place of bit fields together took 9 to 10% off the replica's samples in `first-packets` and 7 to 8% in `short-tcp` (two pairs of runs each, relative
 to the generator's samples), and 24 of its 330 instructions per item.
+
+Three further designs failed.
+
+| Design | Result |
+|---|---|
+| Find the slots of 32 items in one loop and store them in a second, so that their dependent loads overlap | 0.99 of the time in both profiles. It would state rule 4 twice |
+| Acknowledge on arrival, collect the items by partition, and apply them later, so that they share page walks ([`experiments/deferred_apply.cpp`](experiments/deferred_apply.cpp), which has no protocol) | 46 to 63 ns per item at once; 77 to 105, 72 to 88 and 67 to 81 with buffers of 64 K, 256 K and 1 M items. The buffers cost more than the walks that they save |
+| Prefetch a message's body not when it is read but just before its use, one message or one group ahead, or whole, or not at all | Six real cards on one CPU, with a variant drawn for each cycle: every mean is within 2% of the unchanged one, in `mobile` and in `short-tcp` |
+
+## What separates the path from its roofline
+
+An IPv6 creation needs three random lines in two pages of the replica. The experiment above does only that, in 47 ns. The replica takes about 107 ns on the same machine, in its quiet phases (260 cycles of the 2.45 GHz counter, with the headers of the requests).
+
+| Part of the replica's time for a first packet | Share | What would remove it |
+|---|---|---|
+| Waiting for the page walks of the slot and the remainder, and for the view and the header | 57% | Huge pages on the host, whose page size a guest cannot see or choose. A remainder in its slot's page saves about a sixth of this part |
+| Checking, probing, counting, storing and logging the result: about 210 instructions | 34% | A third of the instructions are spills around rare calls. Walks block retirement, so nothing here overlaps with them |
+| Reading the message | 9% | Items under 72 bytes |
+
+- **The replica is still 28 to 31% of a card that only writes**, about its share in 09ed483, which logs no results.
+- The sweep reads every slot of the owned tables in 10 s. That is 1.8% of a card at full size, and only fewer slots would lower it.
+- **Opening was not brought near its limit.** A card touches the memory of its whole record limit once it holds 5% of it, and the kernel's clearing of those pages took 14 to 33% of three cards' CPUs, at up to 3.5 s per GiB on this host.
+  New connections wait meanwhile. Planning the tables in stages was not built: rehashing a byte costs several times as much as clearing it on an idle host, and denser tables slow every lookup.
+- The backfills during an opening are probably load shifts, since clearing pages makes a card look slow. That was not confirmed.
