@@ -146,6 +146,8 @@ MUTATIONS = {
     "transition_after_expiry": Edit(
         "service/datapath/short_path.h", "< idle_limits_ms_[to_limit_index(value.state)]",
         "< UINT32_MAX"),
+    "transition_of_another_key": Edit(
+        "service/datapath/short_path.h", "|| has_other_key(lookup)", ""),
     "steady_packet_order": Edit(
         "service/datapath/batch_processor.cpp",
         "value.local_flags &= ~RecordValue::kSteadyFlag; return false;", "return false;"),

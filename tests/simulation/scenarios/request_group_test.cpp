@@ -24,5 +24,24 @@ TEST_F(RequestGroupTest, new_connections_that_find_the_same_empty_slot_get_their
   EXPECT_EQ(count_records(a_), 1U + kBurstCount * kBurstSize);
 }
 
+TEST_F(RequestGroupTest, deletion_finds_the_record_that_another_one_has_displaced) {
+  constexpr int kFlowCount = 200;
+  constexpr int kBurstSize = 20;
+  open_connection();
+  for (int count = 0; count < kFlowCount; ++count) {
+    if (count % kBurstSize == 0) {
+      decide_packet(kData);
+    }
+    Flow& flow = add_flow_to_partition();
+    simulation_.clients.submit_packet(flow, kSyn, kFirstIngress);
+    if (count % 2 == 1) {
+      simulation_.clients.submit_packet(flow, kDelete, kFirstIngress);
+    }
+  }
+  decide_packet(kData);
+  environment_.run_for(10ms);
+  EXPECT_EQ(count_records(a_), 1U + kFlowCount / 2);
+}
+
 }  // namespace
 }  // namespace flowring::simulation
