@@ -84,9 +84,20 @@ These mostly hit the TLB, so the loop issued them faster than the core accepts t
 | No prefetch of the write number | 197, 195, 204 | 87, 93, 96 | 193, 179, 183 | No |
 | Groups of 16 | 174, 172, 169 | 87, 84, 106 | 145, 145, 140 | No |
 | Groups of 64 | 177, 177, 171 | 82, 83, 95 | 146, 140, 138 | No |
-| No `prefetch_outputs()` | 168, 168, 168 | 90, 83, 86 | 144, 141, 137 | No: these cards have 2 or 5 peers, and it is meant for 47 |
+| No `prefetch_outputs()` | 168, 168, 168 | 90, 83, 86 | 144, 141, 137 | See below |
 | Remainders again between the decisions | 168, 167, 167 | 90, 87, 88 | 148, 143, 137 | No |
 | Remainders in the sorting loop | 167, 167, 175 | 87, 89, 98 | 145, 145, 139 | No |
+
+| In one thread, `mobile` | 16 cards | 48 cards | Kept |
+|---|---|---|---|
+| None | 281, 251, 243 | 293, 407, 359 | |
+| No prefetch of each replica's stream and queue, which had 1.2% of a card at full size | 280, 245, 240 | 299, 408, 358 | Yes: less code |
+| That prefetch once for each peer | 281, 249, 242 | 300, 404, 356 | No |
+| A group's hits before its misses | 271, 243, 236 | 288, 394, 342 | Not yet: see below |
+| Prefetch the packet's number | 287, 255, 251 | 301, 410, 371 | No |
+
+Running the hits first gains about 0.6% of a card. It also changes the order of writes, and so the course of every loaded simulation. `cards_that_get_half_of_a_cpu_are_not_suspected/2` then failed at its default seed.
+That test failed 1 of 16 seeds before and 2 of 16 after, so the change waits until the failure detector has more margin.
 
 **One append for the stream, the result and the waiting verdict was not built.** The row without a result log bounds its gain at 4 to 8% of the owner's write. The three have different lifetimes:
 an item and a verdict are dropped after one round trip, so their buffers stay cached, and a result lives for two seconds. One log would write 100 bytes to memory for each write in place of 40, and the replica needs a log of results anyway.

@@ -97,7 +97,6 @@ class BatchProcessor {
   void answer_steady_lookups(TimePoint now);
   void revalidate_lookups();
   void refuse_flood_lookups(Reason reason);
-  void prefetch_outputs() const;
   void prefetch_group(std::span<const Lookup> lookups);
   template <typename Address>
   [[gnu::flatten]] void execute_misses(MissList<Address>& list, const Batch* batch, TimePoint now);
