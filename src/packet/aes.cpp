@@ -1,5 +1,7 @@
 #include "packet/aes.h"
 
+#include <cpuid.h>
+
 namespace flowring {
 namespace {
 
@@ -18,6 +20,25 @@ void expand_key(__m128i key, __m128i* round_keys) {
 }
 
 }  // namespace
+
+AesWidth get_max_aes_width() {
+  // CPUID traps in a virtual machine, so it runs once.
+  static const AesWidth width = [] {
+    unsigned eax = 0;
+    unsigned ebx = 0;
+    unsigned ecx = 0;
+    unsigned edx = 0;
+    __get_cpuid_count(7, 0, &eax, &ebx, &ecx, &edx);
+    if ((ecx & bit_VAES) == 0) {
+      return AesWidth::k128;
+    }
+    return __builtin_cpu_supports("avx512bw") && __builtin_cpu_supports("avx512dq") &&
+                   __builtin_cpu_supports("avx512vl")
+               ? AesWidth::k512
+               : AesWidth::k256;
+  }();
+  return width;
+}
 
 Aes128::Aes128(__m128i key) {
   expand_key<0x01, 0x02, 0x04, 0x08, 0x10, 0x20, 0x40, 0x80, 0x1B, 0x36>(key, round_keys_);

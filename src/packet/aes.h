@@ -10,6 +10,12 @@ inline __m128i make_block(std::uint64_t low_word, std::uint64_t high_word) {
   return _mm_set_epi64x(static_cast<std::int64_t>(high_word), static_cast<std::int64_t>(low_word));
 }
 
+/// The bits of the vectors that one AES instruction takes.
+enum class AesWidth : std::uint8_t { k128, k256, k512 };
+
+/// Returns the width that this CPU supports.
+AesWidth get_max_aes_width();
+
 /// AES-128 on single blocks.
 class Aes128 {
  public:

@@ -25,10 +25,11 @@ using HashKey = std::array<std::uint8_t, 16>;
 /// kFragmentRequest is the encryption of the last 16 bytes of its key: see fragment_request.h.
 class FlowHasher {
  public:
-  explicit FlowHasher(const HashKey& key);
+  /// It uses the widest AES instructions of this CPU, up to `max_width`.
+  explicit FlowHasher(const HashKey& key, AesWidth max_width = AesWidth::k512);
 
-  /// Writes one request for each descriptor to `output`, with the widest instructions of this CPU.
-  /// `descriptor.kind`, with its kResentFlag bit, becomes part of the flags.
+  /// Writes one request for each descriptor to `output`. `descriptor.kind`, with its kResentFlag
+  /// bit, becomes part of the flags.
   template <typename Address>
   void make_requests(std::span<const Descriptor<Address>> descriptors,
                      StoredRequest<Address>* output) const;
@@ -82,6 +83,7 @@ class FlowHasher {
 
   Aes128 ipv4_cipher_;
   Aes128 ipv6_cipher_;
+  AesWidth width_;
 };
 
 }  // namespace flowring

@@ -1,5 +1,3 @@
-#include <cpuid.h>
-
 #include "base/prefetch.h"
 #include "packet/ip_protocol.h"
 #include "packet/key_layout.h"
@@ -19,20 +17,6 @@ namespace {
 constexpr std::size_t kLaneCount = 4;
 /// Descriptors usually come from another core, and the next batch follows them in memory.
 constexpr std::size_t kPrefetchDistance = 64 * sizeof(Ipv6Descriptor);
-
-bool has_avx512_aes() {
-  // CPUID traps in a virtual machine, so it runs once.
-  static const bool is_supported = [] {
-    unsigned eax = 0;
-    unsigned ebx = 0;
-    unsigned ecx = 0;
-    unsigned edx = 0;
-    __get_cpuid_count(7, 0, &eax, &ebx, &ecx, &edx);
-    return (ecx & bit_VAES) != 0 && __builtin_cpu_supports("avx512bw") &&
-           __builtin_cpu_supports("avx512dq") && __builtin_cpu_supports("avx512vl");
-  }();
-  return is_supported;
-}
 
 FLOWRING_AVX512_AES inline __m512i broadcast_block(__m128i block) {
   return _mm512_broadcast_i32x4(block);
@@ -233,9 +217,7 @@ template <typename Address>
 std::size_t make_wide_requests(const Aes128& cipher,
                                std::span<const Descriptor<Address>> descriptors,
                                StoredRequest<Address>* output) {
-  return descriptors.size() >= kLaneCount && has_avx512_aes()
-             ? convert_descriptors(cipher, descriptors, output)
-             : 0;
+  return descriptors.size() >= kLaneCount ? convert_descriptors(cipher, descriptors, output) : 0;
 }
 
 template std::size_t make_wide_requests(const Aes128&, std::span<const Ipv4Descriptor>,

@@ -9,7 +9,7 @@
 #include "packet/flow_key.h"
 #include "packet/stored_request.h"
 
-/// What the 128-bit and the 512-bit code of FlowHasher share.
+/// What the AVX2 and the AVX-512 code of FlowHasher share.
 namespace flowring::key_layout {
 
 /// The last 8 bytes of a key are its tail: ports, zone, protocol and flags.
@@ -28,7 +28,14 @@ inline __m128i get_swap_shuffle() {
   return _mm_setr_epi8(4, 5, 6, 7, 0, 1, 2, 3, 10, 11, 8, 9, 12, 13, 14, 15);
 }
 
-/// Converts a prefix of `descriptors` with 512-bit AES, and returns its length: 0 on other CPUs.
+/// Converts all `descriptors` with AVX2, and with AES of at most `width`. Returns false if none is
+/// ICMP or has kAuthenticationHeaderFlag.
+template <typename Address>
+bool make_paired_requests(const Aes128& cipher, AesWidth width,
+                          std::span<const Descriptor<Address>> descriptors,
+                          StoredRequest<Address>* output);
+
+/// Converts a prefix of `descriptors`, and returns its length. Requires AesWidth::k512.
 template <typename Address>
 std::size_t make_wide_requests(const Aes128& cipher,
                                std::span<const Descriptor<Address>> descriptors,

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <cmath>
 #include <random>
 #include <vector>
@@ -21,6 +22,12 @@ class FlowHasherTest : public testing::Test {
     auto descriptor = std::bit_cast<Descriptor<Address>>(words);
     // A kFragmentRequest has no endpoints.
     descriptor.kind = static_cast<PacketKind>(static_cast<unsigned>(descriptor.kind) & ~0x20U);
+    if (random_() % 4 == 0) {
+      descriptor.kind = PacketKind::kData;
+    }
+    if (random_() % 4 == 0) {
+      descriptor.sequence = 0;
+    }
     descriptor.destination_address = descriptor.source_address;
     for (auto count = random_() % 4; count > 0; --count) {
       descriptor.destination_address[random_() % sizeof(Address)] =
@@ -112,20 +119,57 @@ TYPED_TEST(FlowHasherTest, both_directions_have_one_id_that_gives_the_key) {
   }
 }
 
-TYPED_TEST(FlowHasherTest, batches_of_every_length_equal_single_requests) {
-  for (std::size_t count = 0; count < 200; ++count) {
-    std::vector<Descriptor<TypeParam>> descriptors(count);
-    std::generate(descriptors.begin(), descriptors.end(),
-                  [&] { return this->make_random_descriptor(); });
-    std::vector<StoredRequest<TypeParam>> requests(count);
-    this->hasher_.template make_requests<TypeParam>(descriptors, requests.data());
-    for (std::size_t index = 0; index < count; ++index) {
-      StoredRequest<TypeParam> expected;
-      this->hasher_.template make_requests<TypeParam>({&descriptors[index], 1}, &expected);
-      using Bytes = std::array<std::uint8_t, sizeof expected>;
-      ASSERT_EQ(std::bit_cast<Bytes>(requests[index]), std::bit_cast<Bytes>(expected))
-          << "index=" << index;
+TYPED_TEST(FlowHasherTest, order_and_format_follow_their_definitions) {
+  using namespace request_format;
+  const auto get_rank = [](TypeParam address, std::uint16_t port) {
+    std::ranges::reverse(address);
+    return std::pair(address, port);
+  };
+  for (int iteration = 0; iteration < 20000; ++iteration) {
+    const auto descriptor = this->make_random_descriptor();
+    StoredRequest<TypeParam> request;
+    this->hasher_.template make_requests<TypeParam>({&descriptor, 1}, &request);
+    const bool is_reversed = get_rank(descriptor.source_address, descriptor.source_port) >
+                             get_rank(descriptor.destination_address, descriptor.destination_port);
+    const bool is_dns = descriptor.source_port == 53 || descriptor.destination_port == 53;
+    const bool is_authenticated = kIsIpv6<TypeParam> && has_authentication_header(descriptor);
+    const bool is_full = get_kind(descriptor) != PacketKind::kData ||
+                         (kIsIpv6<TypeParam> && is_dns) || is_authenticated;
+    ASSERT_EQ(request.flags, static_cast<int>(get_kind(descriptor)) | is_reversed * kReversed);
+    ASSERT_EQ(request.format, kIsIpv6<TypeParam> * kIpv6 | is_full * kFull |
+                                  (descriptor.sequence != 0) * kHasSequence |
+                                  is_authenticated * kAuthenticated | is_reversed * kReversed);
+  }
+}
+
+TYPED_TEST(FlowHasherTest, batches_of_every_length_and_width_equal_single_requests) {
+  for (const AesWidth width : {AesWidth::k128, AesWidth::k256, AesWidth::k512}) {
+    const FlowHasher hasher(HashKey{1, 2, 3}, width);
+    for (std::size_t count = 0; count < 200; ++count) {
+      std::vector<Descriptor<TypeParam>> descriptors(count);
+      std::generate(descriptors.begin(), descriptors.end(),
+                    [&] { return this->make_random_descriptor(); });
+      std::vector<StoredRequest<TypeParam>> requests(count);
+      hasher.make_requests<TypeParam>(descriptors, requests.data());
+      for (std::size_t index = 0; index < count; ++index) {
+        StoredRequest<TypeParam> expected;
+        this->hasher_.template make_requests<TypeParam>({&descriptors[index], 1}, &expected);
+        using Bytes = std::array<std::uint8_t, sizeof expected>;
+        ASSERT_EQ(std::bit_cast<Bytes>(requests[index]), std::bit_cast<Bytes>(expected))
+            << "index=" << index;
+      }
     }
+  }
+}
+
+TEST(FlowHashValueTest, one_authenticated_packet_is_found_at_every_index) {
+  const FlowHasher hasher(HashKey{1, 2, 3});
+  for (std::size_t index = 0; index < 39; ++index) {
+    std::vector<Ipv6Descriptor> descriptors(39);
+    set_kind(descriptors[index], PacketKind::kData, true);
+    std::vector<StoredRequest<Ipv6Address>> requests(descriptors.size());
+    hasher.make_requests<Ipv6Address>(descriptors, requests.data());
+    EXPECT_TRUE(hasher.restore_request(requests[index]).is_authenticated) << "index=" << index;
   }
 }
 
