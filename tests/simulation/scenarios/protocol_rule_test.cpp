@@ -259,9 +259,13 @@ TEST_F(ProtocolRuleTest, rule_14_max_hold_covers_a_failover) {
 TEST_F(ProtocolRuleTest, rule_14_overtaken_packet_of_a_late_batch_is_refused) {
   // The packets share an interface card.
   constexpr std::uint32_t kOtherClientIngress = Clients::kIngressesPerClient;
+  EXPECT_EQ(decide_packet(kLookup, kOtherClientIngress), kDropUnknown);
   const auto reply_cut = cut_data(a_, interface_);
-  submit_packet(kLookup, kOtherClientIngress);  // A link's first batch is always sent again.
-  environment_.run_for(cluster_.config.settings.max_hold * 9 / 10);
+  // A silent card gets no further batch, so the second packet stays queued.
+  submit_packet(kLookup, kOtherClientIngress);
+  environment_.run_for(cluster_.config.settings.max_hold / 4);
+  submit_packet(kLookup, kOtherClientIngress);
+  environment_.run_for(cluster_.config.settings.max_hold - 4ms);
   const auto request_cut = cut_data(interface_, a_);
   const auto syn = submit_packet(kSyn);
   network_.remove_cut(reply_cut);

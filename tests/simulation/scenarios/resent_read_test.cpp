@@ -223,10 +223,14 @@ class ResentDatagramTest : public ResentReadTest {
   /// is overtaken by `next_packet`, and loses its refusal.
   std::uint32_t lose_refusal(const Packet& next_packet, std::uint32_t next_ingress) {
     const auto reply_cut = cut_data(a_, interface_);
-    cluster_.network.reset_link(interface_, a_);
-    submit_packet(kLookup, kOtherClientIngress);  // A link's first batch is always sent again.
+    // A silent card gets no further batch, so the second packet stays queued.
+    submit_packet(kLookup, kOtherClientIngress);
+    environment_.run_for(cluster_.config.settings.max_hold / 4);
+    submit_packet(kLookup, kOtherClientIngress);
+    const TimePoint expiry_time = environment_.get_time() + cluster_.config.settings.max_hold;
     environment_.run_for(cluster_.config.settings.max_hold * 9 / 10);
     delete_from_other_ingress();
+    environment_.run_for(expiry_time - 4ms - environment_.get_time());
     const auto request_cut = cut_data(interface_, a_);
     lose_verdicts();
     const auto datagram = submit_packet(kData);
