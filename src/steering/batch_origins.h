@@ -10,31 +10,67 @@
 #include "packet/packet_kind.h"
 #include "steering/pending_packet.h"
 #include "wire/client_messages.h"
+#include "wire/request_runs.h"
 
 namespace flowring {
 
-/// For each batch of a RequestPool, when its packets were submitted and first sent, how their
-/// client numbered them, and their extensions. Times are lower bounds, on the clock of the process,
-/// which omits no gap.
-class BatchOrigins {
- public:
-  void record_batch(PendingPacket packet, const ClientHeader& header, TimePoint now) {
+/// What the packets of one or more consecutive batches have in common. Times are lower bounds, by
+/// default on the clock of the process, which omits no gap.
+struct BatchOrigin {
+  static BatchOrigin from_header(const ClientHeader& header, TimePoint router_time, TimePoint now) {
     using std::chrono::milliseconds;
-    // In whole milliseconds, so that most batches have no wait to report.
+    // In whole milliseconds, so that the batches of a duty cycle have equal times.
     const TimePoint earliest_time =
-        std::clamp(TimePoint(Duration(header.submission_ns)), now - kMaxWait, now);
+        std::clamp(TimePoint(Duration(header.submission_ns)), now - milliseconds(UINT16_MAX), now);
     const TimePoint submission_time = now - std::chrono::floor<milliseconds>(now - earliest_time);
-    origins_.resize(std::max<std::size_t>(origins_.size(), packet.get_batch_index() + 1));
-    origins_[packet.get_batch_index()] = {
-        submission_time,
-        header.first_send_delay_ms == ClientHeader::kNotResent
-            ? TimePoint::max()
-            : submission_time + milliseconds(header.first_send_delay_ms),
-        {header.number_mask, header.first_number}};
+    return {header.first_number & -RequestRun::kNumberRange, router_time, submission_time,
+            header.first_send_delay_ms == ClientHeader::kNotResent
+                ? TimePoint::max()
+                : submission_time + milliseconds(header.first_send_delay_ms),
+            header.device_path_id};
   }
 
-  /// Call after record_batch() if has_extension() may hold for one of `descriptors`. `arrival_time`
-  /// is that of the last.
+  bool operator==(const BatchOrigin&) const = default;
+
+  /// See RequestRun.
+  std::uint64_t base_number;
+  /// On the router's clock.
+  TimePoint arrival_time;
+  TimePoint submission_time;
+  /// No attempt of any of the packets has acted earlier. TimePoint::max() until the first.
+  TimePoint first_send_time;
+  DevicePathId device_path_id;
+};
+
+/// The origins and extensions of a RequestPool's batches. Consecutive batches share an equal
+/// origin, so a message needs work only where the origin changes. See journal/steering-speed.md.
+class BatchOrigins {
+ public:
+  static constexpr std::uint32_t kNoOrigin = UINT32_MAX;
+
+  /// Returns an index, which is valid until release_origin().
+  std::uint32_t acquire_origin(const BatchOrigin& origin) {
+    if (last_index_ == kNoOrigin || entries_[last_index_].origin != origin) {
+      if (free_indexes_.empty()) {
+        free_indexes_.push_back(entries_.size());
+        entries_.emplace_back();
+      }
+      last_index_ = free_indexes_.back();
+      free_indexes_.pop_back();
+      entries_[last_index_].origin = origin;
+    }
+    ++entries_[last_index_].batch_count;
+    return last_index_;
+  }
+  void release_origin(std::uint32_t index) {
+    if (--entries_[index].batch_count == 0) {
+      free_indexes_.push_back(index);
+      last_index_ = index == last_index_ ? kNoOrigin : last_index_;
+    }
+  }
+  BatchOrigin& get_origin(std::uint32_t index) { return entries_[index].origin; }
+
+  /// Call if has_extension() may hold for one of `descriptors`. `arrival_time` is that of the last.
   template <typename Address>
   void record_extensions(PendingPacket packet, std::span<const Descriptor<Address>> descriptors,
                          TimePoint arrival_time) {
@@ -58,33 +94,16 @@ class BatchOrigins {
                                : 0;
   }
 
-  /// Call for each attempt of a packet.
-  void record_attempt(PendingPacket packet, TimePoint now) {
-    TimePoint& first_send_time = origins_[packet.get_batch_index()].first_send_time;
-    first_send_time = std::min(first_send_time, now);
-  }
-  /// No attempt of the packet has acted earlier. Requires record_attempt().
-  TimePoint get_first_send_time(PendingPacket packet) const {
-    return origins_[packet.get_batch_index()].first_send_time;
-  }
-
-  TimePoint get_submission_time(PendingPacket packet) const {
-    return origins_[packet.get_batch_index()].submission_time;
-  }
-  std::uint64_t get_packet_number(PendingPacket packet) const {
-    return origins_[packet.get_batch_index()].numbers.get_number(packet.get_offset());
-  }
-
  private:
-  static constexpr Duration kMaxWait = std::chrono::milliseconds(UINT16_MAX);
-
-  struct Origin {
-    TimePoint submission_time;
-    TimePoint first_send_time;
-    PacketNumbers numbers;
+  struct Entry {
+    BatchOrigin origin;
+    std::uint32_t batch_count;
   };
 
-  std::vector<Origin> origins_;
+  std::vector<Entry> entries_;
+  std::vector<std::uint32_t> free_indexes_;
+  /// Of the latest batch, while any batch has that origin.
+  std::uint32_t last_index_ = kNoOrigin;
   /// By position in the pool. An entry outlasts its packet, until the position is used again.
   boost::unordered_flat_map<std::uint32_t, std::uint32_t> extensions_;
   TimePoint last_extension_time_ = TimePoint::min();

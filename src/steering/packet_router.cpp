@@ -53,17 +53,14 @@ void PacketRouter::route_packets(std::span<const Descriptor<Address>> descriptor
                                  std::uint32_t session_index, const ClientHeader& header,
                                  TimePoint now) {
   const auto packet_count = static_cast<std::uint32_t>(descriptors.size());
-  const PendingPacket first_packet = context_.pool.allocate_batch(packet_count, kIsIpv6<Address>);
+  const PendingPacket first_packet = context_.pool.allocate_batch(
+      packet_count, kIsIpv6<Address>,
+      BatchOrigin::from_header(header, now, now + context_.omitted_time), header.first_number);
   RequestBatch& batch = context_.pool.get_batch(first_packet);
   batch.session_index = session_index;
   batch.batch_id = header.batch_id;
-  batch.device_path_id = header.device_path_id;
-  if (header.device_path_id != 0) {
-    context_.request_flags |= RequestsHeader::kDevicePathsFlag;
-  }
   batch.arrival_time = std::max(last_arrival_time_, now);
   last_arrival_time_ = batch.arrival_time + Duration(packet_count);
-  context_.origins.record_batch(first_packet, header, now + context_.omitted_time);
   backlog_detector_.record_packets(packet_count);
   const std::span requests(reinterpret_cast<StoredRequest<Address>*>(batch.storage.get()),
                            packet_count);
@@ -93,10 +90,12 @@ void PacketRouter::route_packets(std::span<const Descriptor<Address>> descriptor
       (combined_flags & FlowKey<Address>::kKindMask) >= kFirstUncountedKind;
   if (batch.may_have_uncounted_packets) [[unlikely]] {
     static_assert(static_cast<unsigned>(PacketKind::kSctpTaggedInitAck) >= kFirstUncountedKind);
-    context_.origins.record_extensions(first_packet, descriptors, last_arrival_time_ - Duration(1));
+    context_.pool.get_origins().record_extensions(first_packet, descriptors,
+                                                  last_arrival_time_ - Duration(1));
   }
-  if (max_link_index == kNoLink || !has_room_for_batch()) [[unlikely]] {
-    admit_each_packet<Address>(requests, first_packet);
+  if (max_link_index == kNoLink || header.number_mask != UINT64_MAX || !has_room_for_batch())
+      [[unlikely]] {
+    admit_each_packet<Address>(requests, first_packet, {.mask = header.number_mask});
   } else {
     admit_all_packets<Address>(requests, first_packet, link_indexes.data());
   }
@@ -120,9 +119,10 @@ void PacketRouter::admit_all_packets(std::span<const StoredRequest<Address>> req
 
 template <typename Address>
 void PacketRouter::admit_each_packet(std::span<const StoredRequest<Address>> requests,
-                                     PendingPacket first_packet) {
+                                     PendingPacket first_packet, PacketNumbers numbers) {
   for (std::uint32_t offset = 0; offset < requests.size(); ++offset) {
-    const PendingPacket packet = first_packet.select_packet(offset, requests[offset].id.get_hash());
+    PendingPacket packet = first_packet.select_packet(offset, requests[offset].id.get_hash());
+    packet.skip_numbers(numbers.get_number(offset) - offset);
     if (admit_packet(get_packet_partition(packet), requests[offset].get_kind())) {
       context_.pool.admit_packets(1);
       steer_packet(packet);
@@ -181,8 +181,7 @@ bool PacketRouter::send_requests(TimePoint now, std::size_t max_link_count) {
   if (!std::exchange(has_unsent_packets_, false)) {
     return true;
   }
-  context_.request_flags &= ~RequestsHeader::kBacklogFlag;
-  context_.request_flags |= backlog_detector_.finish_cycle() ? RequestsHeader::kBacklogFlag : 0;
+  context_.request_flags = backlog_detector_.finish_cycle() ? RequestsHeader::kBacklogFlag : 0;
   const std::string_view flags(reinterpret_cast<const char*>(unsent_flags_.data()),
                                unsent_flags_.size());
   const std::size_t start_index = std::exchange(next_send_index_, 0);
@@ -330,7 +329,7 @@ void PacketRouter::prefetch_reply_state(std::span<const InboundMessage> messages
   // No fragment joins so old a request, so its owner would redirect each further attempt too.
   if (verdict == kRedirectReply &&
       context_.pool.get_request(packet).get_kind() == PacketKind::kFragmentRequest &&
-      now + context_.omitted_time - context_.origins.get_submission_time(packet) >=
+      now + context_.omitted_time - context_.pool.get_origin(packet).submission_time >=
           context_.max_hold) {
     fail_packet(packet, true);
     return;

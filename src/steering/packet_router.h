@@ -137,7 +137,7 @@ class PacketRouter {
   // packet_router.cpp: the path of a packet.
   template <typename Address>
   void admit_each_packet(std::span<const StoredRequest<Address>> requests,
-                         PendingPacket first_packet);
+                         PendingPacket first_packet, PacketNumbers numbers);
   template <typename Address>
   void admit_all_packets(std::span<const StoredRequest<Address>> requests,
                          PendingPacket first_packet, const LinkIndex* link_indexes);

@@ -39,7 +39,8 @@ void PacketRouter::restore_descriptors(
       const PendingPacket packet =
           PendingPacket(batch_index, batch.is_ipv6()).select_packet(offset, 0);
       const PacketKind kind = context_.pool.get_request(packet).get_kind();
-      restore(hasher_, batch.get_packet_bytes(offset), context_.origins.get_extension(packet, kind),
+      restore(hasher_, batch.get_packet_bytes(offset),
+              context_.pool.get_origins().get_extension(packet, kind),
               get_target(batch.batch_id, offset));
     }
   }

@@ -35,9 +35,12 @@ RequestPool::RequestPool(std::size_t packet_capacity, VerdictSink& sessions)
       // Each packet may have a batch of its own, and finished batches remain until the next flush.
       capacity_(std::min<std::size_t>(packet_capacity, PendingPacket::kMaxBatchCount / 2)) {}
 
-PendingPacket RequestPool::allocate_batch(std::size_t packet_count, bool is_ipv6) {
-  const PendingPacket first_packet(batches_.allocate_batch(), is_ipv6);
+PendingPacket RequestPool::allocate_batch(std::size_t packet_count, bool is_ipv6,
+                                          const BatchOrigin& origin, std::uint64_t first_number) {
+  const PendingPacket first_packet(batches_.allocate_batch(), is_ipv6,
+                                   first_number - origin.base_number);
   RequestBatch& batch = get_batch(first_packet);
+  batch.origin_index = origins_.acquire_origin(origin);
   batch.pending_mask = make_prefix_mask(packet_count);
   batch.packet_size =
       is_ipv6 ? sizeof(StoredRequest<Ipv6Address>) : sizeof(StoredRequest<Ipv4Address>);
@@ -84,6 +87,7 @@ void RequestPool::flush_batch(PendingPacket packet) {
     flush_group(packet, batch.decided_mask, RequestBatch::kCommonVerdict);
   }
   if (batch.pending_mask == 0) {
+    origins_.release_origin(batch.origin_index);
     batches_.release_batch(packet.get_batch_index());
   } else {
     batches_.compact_if_sparse(batch);

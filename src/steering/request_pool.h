@@ -6,9 +6,9 @@
 #include <vector>
 
 #include "base/clock.h"
-#include "base/device_path_id.h"
 #include "base/fifo.h"
-#include "packet/request_columns.h"
+#include "packet/stored_request.h"
+#include "steering/batch_origins.h"
 #include "steering/pending_packet.h"
 #include "steering/verdict_sink.h"
 #include "wire/recent_refusals.h"
@@ -24,7 +24,8 @@ struct alignas(64) RequestBatch : StoredBatch {
   bool may_have_uncounted_packets = false;
   /// How many replies were deferred. It only affects when verdicts are flushed.
   std::uint8_t deferred_count = 0;
-  DevicePathId device_path_id = 0;
+  /// See BatchOrigins.
+  std::uint32_t origin_index = 0;
   /// The packets that are decided, but stay in `pending_mask` until their session has the verdict.
   std::uint64_t decided_mask = 0;
   /// The subset of `decided_mask` whose verdicts are in ShortRequest::verdict.
@@ -46,7 +47,8 @@ class RequestPool {
 
   /// Returns the first packet of a batch that the caller fills, and invalidates all references to
   /// batches and requests. Each packet must then be admitted or refused.
-  PendingPacket allocate_batch(std::size_t packet_count, bool is_ipv6);
+  PendingPacket allocate_batch(std::size_t packet_count, bool is_ipv6, const BatchOrigin& origin,
+                               std::uint64_t first_number);
   /// Call it once the batch is filled. Invalidates the references to its requests.
   void compact_if_sparse(PendingPacket packet) { batches_.compact_if_sparse(get_batch(packet)); }
   /// Requires get_free_count() >= `packet_count`.
@@ -74,9 +76,10 @@ class RequestPool {
   /// call.
   TimePoint flush_verdicts(Duration max_age, TimePoint now);
 
-  /// See write_request_columns().
-  std::byte* write_requests(std::span<const PendingPacket> packets, Expansion expansion,
-                            std::byte* output);
+  BatchOrigins& get_origins() { return origins_; }
+  BatchOrigin& get_origin(PendingPacket packet) {
+    return origins_.get_origin(get_batch(packet).origin_index);
+  }
 
   /// Includes unused batches.
   std::span<RequestBatch> get_batches() { return batches_.get_batches(); }
@@ -113,6 +116,7 @@ class RequestPool {
   std::uint32_t capacity_;
   std::uint32_t used_count_ = 0;
   BatchPool<RequestBatch> batches_;
+  BatchOrigins origins_;
   /// One packet of each batch whose `decided_mask` is not 0.
   Fifo<PendingPacket> decided_packets_;
   RecentRefusals refusals_;
@@ -164,20 +168,6 @@ inline std::size_t RequestPool::finish_common_packets(std::span<const PendingPac
   decided_packets_.pop_back(packets.size() - decided_count);
   used_count_ -= count;
   return count;
-}
-
-inline std::byte* RequestPool::write_requests(std::span<const PendingPacket> packets,
-                                              Expansion expansion, std::byte* output) {
-  const std::span<RequestBatch> batches = batches_.get_batches();
-  // A loop of its own overlaps the cache misses.
-  std::array<const ShortRequest*, kMaxRequestsPerMessage> requests;
-  const ShortRequest** end = requests.data();
-  for (const PendingPacket packet : packets) {
-    *end = reinterpret_cast<const ShortRequest*>(
-        batches[packet.get_batch_index()].get_packet_bytes(packet.get_offset()));
-    prefetch_line(&(*end++)->sequence);
-  }
-  return write_request_columns({requests.data(), end}, expansion, output);
 }
 
 }  // namespace flowring

@@ -1,25 +1,17 @@
 #include "steering/service_link.h"
 
 #include <algorithm>
-#include <cstring>
 #include <utility>
 
 #include "base/check.h"
+#include "steering/request_encoder.h"
 
 namespace flowring {
 namespace {
 
-// The last term covers the padding. A batch is split if its further columns do not fit.
-static_assert(sizeof(RequestsHeader) + kMaxRequestsPerMessage * kMaxRequestSize + 16 <=
-              kMaxMessageSize);
-
 constexpr int kBatchesPerRoundTrip = 3;
 
 using PacketSpan = std::span<const PendingPacket>;
-
-std::uint16_t to_saturated_ms(Duration duration) {
-  return std::clamp<std::int64_t>(duration / std::chrono::milliseconds(1), 0, UINT16_MAX);
-}
 
 TimePoint get_front_arrival_time(PacketSpan packets, const RequestPool& pool) {
   return packets.empty() ? TimePoint::max() : pool.get_arrival_time(packets.front());
@@ -97,49 +89,22 @@ bool ServiceLink::send_requests(Context& context, TimePoint now) {
       find_oldest_arrival_time(packets, is_ordered_, context.pool);
   const std::size_t packet_count = packets.size();
   const TimePoint process_time = now + context.omitted_time;
-  const auto get_wait_ms = [&](PendingPacket packet) {
-    return to_saturated_ms(process_time - context.origins.get_submission_time(packet));
-  };
-  const auto has_wait_of = [&](Duration wait) {
-    return std::ranges::any_of(packets, [&](PendingPacket packet) {
-      return context.origins.get_submission_time(packet) <= process_time - wait;
-    });
-  };
-  const bool is_delayed = has_wait_of(std::chrono::milliseconds(1));
-  const bool has_waits =
-      is_delayed && has_wait_of(context.max_hold / RequestsHeader::kShortWaitDivisor);
-  const bool has_interface_waits =
-      has_waits && std::ranges::any_of(packets, [&](PendingPacket packet) {
-        return context.pool.get_request(packet).get_kind() == PacketKind::kFragmentRequest;
-      });
-  if (has_interface_waits) [[unlikely]] {
-    const std::size_t count = count_batchable_packets(
-        packets, context.pool, context.max_hold / RequestsHeader::kShortWaitDivisor);
+  if (const Duration short_wait = context.max_hold / RequestsHeader::kShortWaitDivisor;
+      oldest_arrival_time <= now - short_wait) [[unlikely]] {
+    const std::size_t count = count_batchable_packets(packets, context.pool, short_wait);
     if (count < packet_count) {
       return send_batch(context, count, now);
     }
   }
-  const auto get_attempt_age_ms = [&](PendingPacket packet) {
-    return to_saturated_ms(process_time - context.origins.get_first_send_time(packet));
-  };
-  const bool has_attempt_ages =
-      is_delayed && std::ranges::any_of(packets, [&](PendingPacket packet) {
-        return context.pool.is_resent(packet);
-      });
-  const auto get_extension = [&](PendingPacket packet) {
-    return context.origins.get_extension(packet, context.pool.get_request(packet).get_kind());
-  };
-  const bool has_extensions = context.origins.may_have_extensions(oldest_arrival_time);
+  const bool has_extensions = context.pool.get_origins().may_have_extensions(oldest_arrival_time);
   const TimePoint deadline =
       std::min(now, oldest_arrival_time) + context.omitted_time + context.max_hold;
-  alignas(64) std::array<std::byte, kMaxMessageSize> message;
+  alignas(64) std::array<std::byte, sizeof(RequestsHeader) + kMaxEncodedSize> message;
   // A copy of a local header would stall on its narrow stores.
-  new (message.data()) RequestsHeader{
+  auto* header = new (message.data()) RequestsHeader{
       .header = {.type = MessageType::kRequests,
                  .flags = static_cast<std::uint8_t>(
-                     context.request_flags | (has_waits ? RequestsHeader::kWaitsFlag : 0) |
-                     (has_interface_waits ? RequestsHeader::kInterfaceWaitsFlag : 0) |
-                     (has_attempt_ages ? RequestsHeader::kAttemptAgesFlag : 0) |
+                     context.request_flags |
                      (has_extensions ? RequestsHeader::kExtensionsFlag : 0) |
                      (context.pool.get_refusals().has_refusal_within(context.max_hold, now)
                           ? RequestsHeader::kRefusalFlag
@@ -150,43 +115,11 @@ bool ServiceLink::send_requests(Context& context, TimePoint now) {
       .count = static_cast<std::uint16_t>(packet_count),
       .send_offset_ms = to_saturated_ms(now - std::min(now, oldest_arrival_time)),
       .deadline_ns = clock_.compute_deadline(deadline, process_time)};
-  std::byte* end = context.pool.write_requests(packets, remainders_.get_expansion(),
-                                               &message[sizeof(RequestsHeader)]);
-  const bool has_device_paths = (context.request_flags & RequestsHeader::kDevicePathsFlag) != 0;
-  const std::size_t added_size =
-      sizeof(std::uint64_t) + (has_device_paths ? sizeof(DevicePathId) : 0) +
-      (has_waits ? (has_interface_waits ? 2 : 1) * sizeof(std::uint16_t) : 0) +
-      (has_attempt_ages ? sizeof(std::uint16_t) : 0) + (has_extensions ? sizeof(std::uint32_t) : 0);
-  if (end - message.data() + packet_count * added_size > message.size()) [[unlikely]] {
+  std::byte* const end =
+      encode_requests(context.pool, packets,
+                      {now, process_time, context.max_hold, remainders_.get_expansion()}, header);
+  if (end > &message[kMaxMessageSize]) [[unlikely]] {
     return send_batch(context, packet_count / 2, now);
-  }
-  const auto write_column = [&](const auto& get_value) {
-    for (const PendingPacket packet : packets) {
-      const auto value = get_value(packet);
-      std::memcpy(std::exchange(end, end + sizeof value), &value, sizeof value);
-    }
-  };
-  write_column([&](PendingPacket packet) {
-    context.origins.record_attempt(packet, process_time);
-    return context.origins.get_packet_number(packet);
-  });
-  if (has_device_paths) {
-    write_column(
-        [&](PendingPacket packet) { return context.pool.get_batch(packet).device_path_id; });
-  }
-  if (has_waits) [[unlikely]] {
-    write_column(get_wait_ms);
-  }
-  if (has_interface_waits) [[unlikely]] {
-    write_column([&](PendingPacket packet) {
-      return to_saturated_ms(now - context.pool.get_arrival_time(packet));
-    });
-  }
-  if (has_attempt_ages) [[unlikely]] {
-    write_column(get_attempt_age_ms);
-  }
-  if (has_extensions) [[unlikely]] {
-    write_column(get_extension);
   }
   if (!context.fences.forward_fences(context.sink, node_id_, context.ring_version, process_time) ||
       !context.sink.send_message(node_id_, Channel::kData, {ByteSpan(message.data(), end)})) {

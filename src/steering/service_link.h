@@ -5,7 +5,6 @@
 #include <optional>
 
 #include "base/fifo.h"
-#include "steering/batch_origins.h"
 #include "steering/deferred_packets.h"
 #include "steering/link_backlog.h"
 #include "steering/remainder_sender.h"
@@ -34,7 +33,6 @@ class alignas(64) ServiceLink {
     std::uint8_t request_flags = 0;
     /// See PacketRouter::omit_time().
     Duration omitted_time{};
-    BatchOrigins origins{};
   };
 
   /// Receives a packet and whether its current attempt was sent. Returns true to take the packet.

@@ -23,24 +23,26 @@ inline constexpr Verdict kLateReply{0xF3};
 /// kRemainders: a MessageHeader and any number of SplitKey.
 inline constexpr Verdict kRemainderNeededReply{0xF4};
 
-/// kRequests. Followed by the columns of `count` requests (packet/request_columns.h), and then
-/// by the number of each request's packet (PacketNumbers), 8 bytes without alignment.
+/// kRequests. Followed by the runs of `count` requests (wire/request_runs.h), their columns
+/// (packet/request_columns.h), and then the columns that the flags add, in the order below.
 struct RequestsHeader {
   /// A bit of `header.flags`: the clients' packets keep queueing for the interface card.
   static constexpr std::uint8_t kBacklogFlag = 1;
-  /// A bit of `header.flags`: the DevicePathId of each request follows the numbers. Otherwise all
-  /// are 0.
+  /// A bit of `header.flags`: a std::uint16_t for each request, which is its packet's number minus
+  /// the base number of its run. Otherwise each request is a run.
+  static constexpr std::uint8_t kNumberOffsetsFlag = 64;
+  /// A bit of `header.flags`: the DevicePathId of each run. Otherwise all are 0.
   static constexpr std::uint8_t kDevicePathsFlag = 2;
-  /// A bit of `header.flags`: a std::uint16_t for each request comes next, the milliseconds from
-  /// its submission in a client until the batch was sent. Otherwise all are below `max_hold` over
+  /// A bit of `header.flags`: a std::uint16_t for each run, the milliseconds from its submission in
+  /// a client until the batch was sent, at most. Otherwise all are below `max_hold` over
   /// kShortWaitDivisor.
   static constexpr std::uint8_t kWaitsFlag = 4;
   static constexpr int kShortWaitDivisor = 32;
-  /// A bit of `header.flags`, for kWaitsFlag and a fragment request: another std::uint16_t for each
-  /// request follows the waits, the milliseconds since its arrival at the interface card.
+  /// A bit of `header.flags`, for kWaitsFlag and a fragment request: a std::uint16_t for each run,
+  /// the milliseconds since its arrival at the interface card, at least.
   static constexpr std::uint8_t kInterfaceWaitsFlag = 128;
-  /// A bit of `header.flags`: another std::uint16_t for each request comes next, the milliseconds
-  /// from its packet's first attempt at the earliest. Otherwise they equal the waits.
+  /// A bit of `header.flags`: a std::uint16_t for each run, the milliseconds from its first attempt
+  /// at the earliest. Otherwise they equal the waits.
   static constexpr std::uint8_t kAttemptAgesFlag = 8;
   /// A bit of `header.flags`: the message ends with the Request::extension of each request, 4 bytes
   /// without alignment.
@@ -48,6 +50,8 @@ struct RequestsHeader {
   /// A bit of `header.flags`: within `max_hold`, the interface card has ended a packet as `refused`
   /// or `timeout` (rule 18).
   static constexpr std::uint8_t kRefusalFlag = 32;
+
+  bool has_flag(std::uint8_t flag) const { return (header.flags & flag) != 0; }
 
   MessageHeader header;
   /// Increases with each batch, modulo 2^32. With an index, it identifies one attempt.

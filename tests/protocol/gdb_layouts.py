@@ -48,6 +48,7 @@ SELECTIONS = {
         "wire/client_messages.h": "(?!ClusterView).*",
         "wire/message.h": "MessageType",
         "wire/request_messages.h": ".*",
+        "wire/request_runs.h": "RequestRun",
         "wire/session_fences.h": "SessionFence",
     },
 }

@@ -19,7 +19,7 @@
 #include "transport/udp/frame.h"
 #include "transport/udp/reliable_link.h"
 #include "wire/client_messages.h"
-#include "wire/request_messages.h"
+#include "wire/request_runs.h"
 #include "wire/session_fences.h"
 
 namespace flowring {

@@ -10,6 +10,7 @@
 #include "service/datapath/request_executor.h"
 #include "service/datapath/short_path.h"
 #include "table/lookup_batch.h"
+#include "wire/request_runs.h"
 
 namespace flowring {
 
@@ -54,14 +55,7 @@ class BatchProcessor {
     std::uint32_t end_index;
     /// That of its first request, if it is counted and names no devices.
     RequestOrigin origin;
-    /// By request, without alignment.
-    const std::byte* packet_numbers;
-    /// By request, or nullptr.
-    const DevicePathId* device_path_ids;
-    /// nullptr without RequestsHeader::kWaitsFlag. The column of kInterfaceWaitsFlag follows it.
-    const std::uint16_t* waits_ms;
-    /// `waits_ms` without RequestsHeader::kAttemptAgesFlag.
-    const std::uint16_t* attempt_ages_ms;
+    RequestRuns runs;
     /// By request, without alignment, or nullptr.
     const std::byte* extensions;
 

@@ -29,7 +29,8 @@ class RequestPoolTest : public testing::Test {
   /// Each request's hash is 64 times its batch id, plus its offset.
   template <typename Address>
   PendingPacket add_batch(std::uint16_t packet_count, NodeId client = kClient) {
-    const PendingPacket first_packet = pool.allocate_batch(packet_count, sizeof(Address) == 16);
+    const PendingPacket first_packet =
+        pool.allocate_batch(packet_count, sizeof(Address) == 16, {}, {});
     pool.admit_packets(packet_count);
     RequestBatch& batch = pool.get_batch(first_packet);
     batch.batch_id = batch_count++;
