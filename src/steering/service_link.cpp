@@ -57,6 +57,18 @@ std::optional<TimePoint> ServiceLink::find_unanswered_arrival_time(const Request
   return std::nullopt;
 }
 
+/// Call for a reply while `clock_` has no reading. Returns whether to use the reply's.
+bool ServiceLink::admit_first_reading(const Context& context, TimePoint process_time) {
+  // The batches that were sent without a reading will be rejected, and no later one may overtake
+  // them. This reply has no redirect to show that if its batch is empty or cancelled.
+  suspend_sending();
+  // The service card would add the delay of this reply to the age of later packets (rule 6). A link
+  // that is always this slow uses the reading of its next attempt.
+  has_ignored_reading_ =
+      !is_second_reading_ && process_time - busy_start_time_ > context.max_hold / 2;
+  return !has_ignored_reading_;
+}
+
 bool ServiceLink::send_requests(Context& context, TimePoint now) {
   if (remainders_.has_unsent_keys() && !remainders_.send_keys(context.sink, node_id_)) {
     return false;
@@ -127,6 +139,10 @@ bool ServiceLink::send_requests(Context& context, TimePoint now) {
     return false;
   }
 
+  if (batch_sizes_.is_empty()) {
+    busy_start_time_ = process_time;
+    is_second_reading_ = std::exchange(has_ignored_reading_, false);
+  }
   sent_count_ += packet_count;
   batch_sizes_.push_back(static_cast<std::uint16_t>(packet_count));
   round_trip_.record_request(next_batch_id_, now);

@@ -154,12 +154,10 @@ class alignas(64) ServiceLink {
   void discard_batches();
 
   void record_timing(const RepliesHeader& header, const Context& context, TimePoint now) {
-    // The batches that were sent without a reading will be rejected, and no later one may overtake
-    // them. This reply has no redirect to show that if its batch is empty or cancelled.
-    if (!clock_.has_reading(now + context.omitted_time)) [[unlikely]] {
-      suspend_sending();
+    const TimePoint process_time = now + context.omitted_time;
+    if (clock_.has_reading(process_time) || admit_first_reading(context, process_time)) [[likely]] {
+      clock_.record_reading(header.clock_ns, process_time);
     }
-    clock_.record_reading(header.clock_ns, now + context.omitted_time);
     if (header.header.type == MessageType::kReplies) {
       round_trip_.record_reply(header.batch_id, now);
     }
@@ -188,6 +186,7 @@ class alignas(64) ServiceLink {
     const std::uint32_t max_count = liveness_.get_silent_tick_count() > 1 ? 0 : max_sent_count_;
     return sent_count_ >= max_count && !batch_sizes_.is_empty();
   }
+  bool admit_first_reading(const Context& context, TimePoint process_time);
   bool send_batch(Context& context, std::size_t max_count, TimePoint now);
   void update_congestion(const Context& context, TimePoint now);
 
@@ -214,7 +213,13 @@ class alignas(64) ServiceLink {
   TimePoint next_send_time_;
   RoundTripEstimator round_trip_;
   NodeId node_id_;
+  /// Since `busy_start_time_`, admit_first_reading() has returned false.
+  bool has_ignored_reading_ = false;
+  /// It did before that time.
+  bool is_second_reading_ = false;
   PeerClock clock_;
+  /// The process's time of the last batch that was sent while none was unanswered.
+  TimePoint busy_start_time_;
   /// Of the youngest packet that got kLateReply during the present suspension.
   TimePoint late_arrival_time_ = TimePoint::min();
   LinkBacklog backlog_;

@@ -173,6 +173,35 @@ TEST_F(RequestDatingTest, drift_on_an_idle_link_dates_no_request_after_its_submi
   EXPECT_NEAR(to_seconds(date_next_packet()), to_seconds(kSlowerClockTime), 0.001);
 }
 
+TEST_F(RequestDatingTest, delayed_first_readings_date_no_request) {
+  std::vector<Batch> batches;
+  for (int count = 0; count < 2; ++count) {
+    submit_packet(0);
+    batches.push_back(receive_batch(kCardA));
+  }
+  now += kMaxHold - 10ms;
+  for (const Batch& batch : batches) {
+    answer_all(batch, kAccept);
+  }
+  now += 100ms;
+  submit_packet(0);
+  const Batch undated_batch = receive_batch(kCardA);
+  EXPECT_EQ(undated_batch.header.deadline_ns, PeerClock::kExpiredDeadline);
+  answer_all(undated_batch, kAccept);
+  EXPECT_NEAR(to_seconds(date_next_packet()), 0, 0.001);
+}
+
+TEST_F(RequestDatingTest, link_whose_replies_are_all_slow_uses_its_second_reading) {
+  for (int count = 0; count < 2; ++count) {
+    submit_packet(0);
+    const Batch batch = receive_batch(kCardA);
+    now += kMaxHold * 3 / 4;
+    answer_all(batch, kAccept);
+  }
+  submit_packet(0);
+  EXPECT_NE(receive_batch(kCardA).header.deadline_ns, PeerClock::kExpiredDeadline);
+}
+
 TEST_F(RouterTest, late_batches_are_sent_again_in_arrival_order) {
   submit_packet(0);
   const Batch first_batch = receive_batch(kCardA);
