@@ -54,13 +54,13 @@ class DeferredPackets {
     const std::uint32_t last_number = entries.back().attempt_number;
     // The entry is at most this far from the last, and exactly so if every attempt is deferred.
     const std::uint32_t distance = last_number - attempt_number;
-    std::size_t length = std::min<std::size_t>(distance, entries.size() - 1) + 1;
-    Entry* entry = entries.last(length).data();
-    if (entry->attempt_number != attempt_number) {
-      // A binary search without branches, which would be mispredicted.
-      for (; length > 1; length -= length / 2) {
-        entry += last_number - entry[length / 2].attempt_number >= distance ? length / 2 : 0;
-      }
+    Entry* entry = entries.data();
+    if (last_number - entry->attempt_number < entries.size()) {
+      return distance < entries.size() ? entries.last(distance + 1).front() : *entry;
+    }
+    // A binary search without branches, which would be mispredicted. So would a varying length.
+    for (std::size_t length = entries.size(); length > 1; length -= length / 2) {
+      entry += last_number - entry[length / 2].attempt_number >= distance ? length / 2 : 0;
     }
     return *entry;
   }

@@ -271,7 +271,7 @@ void PacketRouter::prefetch_reply_state(std::span<const InboundMessage> messages
   link.record_activity();
   link.record_timing(*header, context_, now);
 
-  const Verdict first_exceptional_reply = holds_.empty() ? kDeferredReply : Verdict{0};
+  const Verdict first_exceptional_reply = link.has_holds() ? Verdict{0} : kDeferredReply;
   const auto handle_reply = [&](PendingPacket packet, Verdict verdict) {
     if (verdict < first_exceptional_reply) [[likely]] {
       context_.pool.finish_packet(packet, verdict);
@@ -297,8 +297,7 @@ void PacketRouter::prefetch_reply_state(std::span<const InboundMessage> messages
     }
     const std::size_t pending_count = link.get_pending_count();
     const Duration latency = now - link.get_first_arrival_time(context_.pool).value_or(now);
-    is_expected =
-        link.apply_replies(*header, verdicts, context_.pool, holds_.empty(), handle_reply);
+    is_expected = link.apply_replies(*header, verdicts, context_.pool, handle_reply);
     if (link.has_unsent_keys()) {
       unsent_flags_[found->second] = 1;
       has_unsent_packets_ = true;

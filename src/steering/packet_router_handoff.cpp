@@ -109,6 +109,7 @@ bool PacketRouter::hand_off_packet(LinkIndex link_index, PendingPacket packet, b
   Hold& hold = holds_[partition];
   if (hold.outstanding_count++ == 0) {
     hold.awaited_index = link_index;
+    links_[link_index].add_hold();
     hold.owner_index = steering_table_.get_link(partition);
     steering_table_.set_link(partition, kNoLink);
   }
@@ -136,6 +137,7 @@ void PacketRouter::release_hold(PartitionId partition) {
   steering_table_.set_link(partition, hold.owner_index);
   withdrawn_packets_.insert(withdrawn_packets_.end(), hold.packets.begin(), hold.packets.end());
   held_count_ -= hold.packets.size();
+  links_[hold.awaited_index].remove_hold();
   holds_.erase(partition);
 }
 

@@ -71,6 +71,7 @@ void RequestPool::flush_group(PendingPacket packet, std::uint64_t packet_mask, V
 
 void RequestPool::flush_batch(PendingPacket packet) {
   RequestBatch& batch = get_batch(packet);
+  batch.is_listed = false;
   const auto get_verdict = [&](std::uint64_t mask) {
     return reinterpret_cast<const ShortRequest*>(batch.get_packet_bytes(std::countr_zero(mask)))
         ->verdict;
@@ -94,14 +95,25 @@ void RequestPool::flush_batch(PendingPacket packet) {
   }
 }
 
-[[gnu::flatten]] TimePoint RequestPool::flush_verdicts(Duration max_age, TimePoint now) {
+TimePoint RequestPool::flush_verdicts(Duration max_age, TimePoint now) {
   refusals_.advance_clock(now);
-  decided_packets_.erase_if([&](PendingPacket packet) {
-    const RequestBatch& batch = get_batch(packet);
+  if (std::exchange(has_changed_, false) || oldest_kept_time_ <= now - max_age) {
+    flush_due_batches(now - max_age);
+  }
+  return listed_packets_.is_empty() ? TimePoint::max() : oldest_kept_time_ + max_age;
+}
+
+[[gnu::flatten, gnu::noinline]] void RequestPool::flush_due_batches(TimePoint due_arrival_time) {
+  listed_packets_.erase_if([&](PendingPacket packet) {
+    RequestBatch& batch = get_batch(packet);
+    if (batch.decided_mask == 0) {
+      batch.is_listed = false;
+      return true;
+    }
     if (batch.session_index >= flushed_times_.size()) [[unlikely]] {
       flushed_times_.resize(batch.session_index + 1, TimePoint::min());
     }
-    if (now < batch.arrival_time + max_age && awaits_replies(batch)) {
+    if (batch.arrival_time > due_arrival_time && awaits_replies(batch)) {
       return false;
     }
     TimePoint& flushed_time = flushed_times_[batch.session_index];
@@ -109,11 +121,11 @@ void RequestPool::flush_batch(PendingPacket packet) {
     flushed_batches_.emplace_back(batch.arrival_time, packet);
     return true;
   });
-  TimePoint next_time = TimePoint::max();
-  decided_packets_.erase_if([&](PendingPacket packet) {
+  oldest_kept_time_ = TimePoint::max();
+  listed_packets_.erase_if([&](PendingPacket packet) {
     const RequestBatch& batch = get_batch(packet);
     if (batch.arrival_time > flushed_times_[batch.session_index]) {
-      next_time = std::min(next_time, batch.arrival_time + max_age);
+      oldest_kept_time_ = std::min(oldest_kept_time_, batch.arrival_time);
       return false;
     }
     flushed_batches_.emplace_back(batch.arrival_time, packet);
@@ -125,7 +137,6 @@ void RequestPool::flush_batch(PendingPacket packet) {
     flush_batch(packet);
   }
   flushed_batches_.clear();
-  return next_time;
 }
 
 std::size_t RequestPool::count_fragment_requests() {

@@ -21,9 +21,11 @@ struct alignas(64) RequestBatch : StoredBatch {
   static constexpr Verdict kCommonVerdict = make_verdict(Action::kAccept, Reason::kEstablished);
 
   /// If false, is_counted_packet() holds for every packet.
-  bool may_have_uncounted_packets = false;
+  bool may_have_uncounted_packets : 1 = false;
   /// How many replies were deferred. It only affects when verdicts are flushed.
-  std::uint8_t deferred_count = 0;
+  std::uint8_t deferred_count : 7 = 0;
+  /// The next flush_verdicts() visits the batch. It is true unless `decided_mask` is 0.
+  bool is_listed = false;
   /// See BatchOrigins.
   std::uint32_t origin_index = 0;
   /// The packets that are decided, but stay in `pending_mask` until their session has the verdict.
@@ -61,13 +63,19 @@ class RequestPool {
   /// Ends an admitted packet.
   void finish_packet(PendingPacket packet, Verdict verdict);
 
-  /// Ends the leading `packets` whose reply is kCommonVerdict, and returns their count. No packet
-  /// may be cancelled.
-  std::size_t finish_common_packets(std::span<const PendingPacket> packets,
-                                    const Verdict* verdicts);
+  /// Ends all `packets` with kCommonVerdict. None may be cancelled.
+  void finish_common_packets(std::span<const PendingPacket> packets);
+  /// Undoes finish_common_packets() for one packet, before the next flush_verdicts().
+  void reopen_packet(PendingPacket packet) {
+    get_batch(packet).decided_mask ^= std::uint64_t{1} << packet.get_offset();
+    ++used_count_;
+  }
 
   RecentRefusals& get_refusals() { return refusals_; }
-  void record_deferral(PendingPacket packet) { ++get_batch(packet).deferred_count; }
+  void record_deferral(PendingPacket packet) {
+    ++get_batch(packet).deferred_count;
+    has_changed_ = true;
+  }
 
   /// Passes verdicts to their sessions, and frees the finished batches. A large batch that awaits
   /// further replies keeps its verdicts until `max_age`, so that they form few groups, unless a
@@ -111,17 +119,22 @@ class RequestPool {
   /// These act on the batch of `packet`.
   void flush_group(PendingPacket packet, std::uint64_t packet_mask, Verdict verdict);
   void flush_batch(PendingPacket packet);
+  void flush_due_batches(TimePoint due_arrival_time);
 
   VerdictSink& sessions_;
   std::uint32_t capacity_;
   std::uint32_t used_count_ = 0;
   BatchPool<RequestBatch> batches_;
   BatchOrigins origins_;
-  /// One packet of each batch whose `decided_mask` is not 0.
-  Fifo<PendingPacket> decided_packets_;
+  /// One packet of each batch with `is_listed`.
+  Fifo<PendingPacket> listed_packets_;
+  /// A packet has ended or was deferred since the last flush_verdicts().
+  bool has_changed_ = false;
   RecentRefusals refusals_;
 
   // Used only by flush_verdicts().
+  /// Of the oldest batch that it has left in `listed_packets_`.
+  TimePoint oldest_kept_time_ = TimePoint::max();
   /// The batches to flush, each with its arrival time.
   std::vector<std::pair<TimePoint, PendingPacket>> flushed_batches_;
   /// By session index: the latest of those times, or TimePoint::min().
@@ -130,9 +143,10 @@ class RequestPool {
 
 inline void RequestPool::finish_packet(PendingPacket packet, Verdict verdict) {
   RequestBatch& batch = get_batch(packet);
-  if (batch.decided_mask == 0) {
-    decided_packets_.push_back(packet);
-  }
+  // A branch here would be mispredicted once per group.
+  *listed_packets_.extend_back(1) = packet;
+  listed_packets_.pop_back(std::exchange(batch.is_listed, true) ? 1 : 0);
+  has_changed_ = true;
   const std::uint64_t packet_bit = std::uint64_t{1} << packet.get_offset();
   if (verdict != RequestBatch::kCommonVerdict) {
     get_request(packet).verdict = verdict;
@@ -147,27 +161,19 @@ inline void RequestPool::finish_packet(PendingPacket packet, Verdict verdict) {
   --used_count_;
 }
 
-inline std::size_t RequestPool::finish_common_packets(std::span<const PendingPacket> packets,
-                                                      const Verdict* verdicts) {
-  const std::span<RequestBatch> batches = batches_.get_batches();
-  PendingPacket* const decided_packets = decided_packets_.extend_back(packets.size());
-  std::size_t decided_count = 0;
-  std::size_t count = 0;
-  for (; count < packets.size(); ++count) {
-    const PendingPacket packet = packets[count];
+inline void RequestPool::finish_common_packets(std::span<const PendingPacket> packets) {
+  RequestBatch* const batches = batches_.get_batches().data();
+  PendingPacket* listed_end = listed_packets_.extend_back(packets.size());
+#pragma GCC unroll 2
+  for (const PendingPacket packet : packets) {
     RequestBatch& batch = batches[packet.get_batch_index()];
-    if (verdicts[count] != RequestBatch::kCommonVerdict) [[unlikely]] {
-      break;
-    }
-    const std::uint64_t decided_mask = batch.decided_mask;
-    batch.decided_mask = decided_mask | std::uint64_t{1} << packet.get_offset();
-    // A branch here would be mispredicted once per group.
-    decided_packets[decided_count] = packet;
-    decided_count += static_cast<std::size_t>(decided_mask == 0);
+    batch.decided_mask |= std::uint64_t{1} << packet.get_offset();
+    *listed_end = packet;
+    listed_end += std::exchange(batch.is_listed, true) ? 0 : 1;
   }
-  decided_packets_.pop_back(packets.size() - decided_count);
-  used_count_ -= count;
-  return count;
+  listed_packets_.truncate_at(listed_end);
+  used_count_ -= packets.size();
+  has_changed_ = true;
 }
 
 }  // namespace flowring

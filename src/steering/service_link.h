@@ -71,6 +71,11 @@ class alignas(64) ServiceLink {
     enqueue_packet(packet);
   }
 
+  /// Counts the held partitions that await this link's replies.
+  void add_hold() { ++hold_count_; }
+  void remove_hold() { --hold_count_; }
+  bool has_holds() const { return hold_count_ != 0; }
+
   bool has_unsent_keys() const { return remainders_.has_unsent_keys(); }
 
   /// Returns whether send_requests() would keep the queued packets until a reply or a later time.
@@ -129,11 +134,11 @@ class alignas(64) ServiceLink {
 
   /// Matches a kReplies message with the oldest batch, and calls `handle_reply(packet, verdict)`
   /// for each packet that it does not defer. That function must not modify this link.
-  /// If `can_bypass_handler`, most verdicts go directly to `pool` instead.
+  /// Unless has_holds(), most verdicts go directly to `pool` instead.
   /// Returns false if the message does not match.
   template <typename Handler>
   bool apply_replies(const RepliesHeader& header, std::span<const Verdict> verdicts,
-                     RequestPool& pool, bool can_bypass_handler, const Handler& handle_reply);
+                     RequestPool& pool, const Handler& handle_reply);
 
   /// Calls `handle_reply(packet, verdict)` for each of `replies` whose attempt is not cancelled.
   template <typename Handler>
@@ -194,6 +199,7 @@ class alignas(64) ServiceLink {
   Fifo<PendingPacket> packets_;
   std::uint32_t sent_count_ = 0;
   std::uint32_t cancelled_count_ = 0;
+  std::uint32_t hold_count_ = 0;
   Congestion congestion_ = Congestion::kNone;
   /// The unsent packets are certainly in arrival order.
   bool is_ordered_ = true;
@@ -227,23 +233,42 @@ class alignas(64) ServiceLink {
   RemainderSender remainders_;
 };
 
+/// Calls `visit(index)` for each of `verdicts` that is not RequestBatch::kCommonVerdict, in order.
+template <typename Visitor>
+void visit_uncommon_verdicts(std::span<const Verdict> verdicts, const Visitor& visit) {
+  constexpr std::size_t kVectorSize = sizeof(__m256i);
+  const __m256i common = _mm256_set1_epi8(static_cast<char>(RequestBatch::kCommonVerdict));
+  const auto compare_vector = [&](std::size_t index) -> std::uint64_t {
+    const auto* vector = reinterpret_cast<const __m256i_u*>(&verdicts[index]);
+    return static_cast<std::uint32_t>(
+        ~_mm256_movemask_epi8(_mm256_cmpeq_epi8(_mm256_loadu_si256(vector), common)));
+  };
+  for (std::size_t first = 0; first < verdicts.size(); first += 2 * kVectorSize) {
+    const std::size_t count = std::min(verdicts.size() - first, 2 * kVectorSize);
+    std::uint64_t mask = 0;
+    if (count >= kVectorSize) {  // The two vectors may overlap.
+      const std::size_t offset = count - kVectorSize;
+      mask = compare_vector(first) | compare_vector(first + offset) << offset;
+    } else {
+      for (std::size_t offset = 0; offset < count; ++offset) {
+        mask |= std::uint64_t{verdicts[first + offset] != RequestBatch::kCommonVerdict} << offset;
+      }
+    }
+    for (; mask != 0; mask &= mask - 1) {
+      visit(first + std::countr_zero(mask));
+    }
+  }
+}
+
 template <typename Handler>
 bool ServiceLink::apply_replies(const RepliesHeader& header, std::span<const Verdict> verdicts,
-                                RequestPool& pool, bool can_bypass_handler,
-                                const Handler& handle_reply) {
+                                RequestPool& pool, const Handler& handle_reply) {
   if (batch_sizes_.is_empty() || header.batch_id != oldest_batch_id_ ||
       verdicts.size() != batch_sizes_.get_values().front()) {
     return false;
   }
   const auto packets = packets_.get_values().first(verdicts.size());
-  for (std::size_t index = 0; index < packets.size(); ++index) {
-    if (can_bypass_handler && cancelled_count_ == 0 &&
-        verdicts[index] == RequestBatch::kCommonVerdict) [[likely]] {
-      index += pool.finish_common_packets(packets.subspan(index), &verdicts[index]);
-      if (index == packets.size()) {
-        break;
-      }
-    }
+  const auto apply_reply = [&](std::size_t index) {
     const PendingPacket packet = packets[index];
     const Verdict verdict = verdicts[index];
     if (packet.is_cancelled()) [[unlikely]] {
@@ -256,6 +281,19 @@ bool ServiceLink::apply_replies(const RepliesHeader& header, std::span<const Ver
       pool.record_deferral(packet);
     } else {
       handle_reply(packet, verdict);
+    }
+  };
+  // The first verdict stands for all. A branch for each would often be mispredicted.
+  if (cancelled_count_ == 0 && !has_holds() && !verdicts.empty() &&
+      verdicts.front() == RequestBatch::kCommonVerdict) [[likely]] {
+    pool.finish_common_packets(packets);
+    visit_uncommon_verdicts(verdicts, [&](std::size_t index) {
+      pool.reopen_packet(packets[index]);
+      apply_reply(index);
+    });
+  } else {
+    for (std::size_t index = 0; index < packets.size(); ++index) {
+      apply_reply(index);
     }
   }
   packets_.pop_front(packets.size());
