@@ -165,7 +165,7 @@ class ClientCore final : public StateMachine,
   std::size_t route_descriptors(std::size_t ingress_index,
                                 std::span<const Descriptor<Address>> descriptors, PacketIds ids);
   Ingress& find_or_add_ingress(std::size_t ingress_index);
-  std::uint32_t allocate_batch(BatchAttributes attributes, bool is_ipv6);
+  std::uint32_t allocate_batch(BatchAttributes attributes, bool is_ipv6, bool has_storage);
   std::uint32_t open_batch(BatchAttributes attributes, bool is_ipv6);
   void enqueue_batch(std::uint32_t batch_index);
   IngressSession* get_route(std::size_t ingress_index) const;

@@ -11,7 +11,7 @@ namespace {
 
 /// Fragment requests may be decided in any order, and can wait for a packet that is still queued.
 bool has_ordered_packet(const PacketBatch& batch) {
-  if (!batch.has_descriptors) {
+  if (batch.storage == nullptr) {
     return true;
   }
   for (std::uint64_t mask = batch.pending_mask; mask != 0; mask &= mask - 1) {
@@ -44,6 +44,11 @@ void ClientCore::abandon_embedded_card(TimePoint now) {
   embedded_card_->flush_all_verdicts();
   apply_embedded_verdicts();
   if (embedded_card_->has_batches()) {
+    for (PacketBatch& batch : pool_.get_batches()) {
+      if (batch.pending_mask != 0 && batch.storage == nullptr) {
+        pool_.add_storage(batch);
+      }
+    }
     embedded_card_->withdraw_batches(pool_.get_batches());
     directory_.add_fence(embedded_card_->get_node_id(), ++embedded_session_id_, now);
     handle_session_loss(*embedded_card_);

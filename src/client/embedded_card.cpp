@@ -87,7 +87,6 @@ void EmbeddedCard::add_verdicts(std::uint32_t /*session_index*/, std::uint32_t b
 
 void EmbeddedCard::withdraw_batches(std::span<PacketBatch> batches) {
   router_.restore_descriptors([&](std::uint32_t batch_index, std::uint32_t offset) {
-    batches[batch_index].has_descriptors = true;
     return batches[batch_index].get_packet_bytes(offset);
   });
   is_withdrawing_ = true;

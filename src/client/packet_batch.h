@@ -35,7 +35,8 @@ struct PacketIds {
   std::uint64_t mask = kConsecutive;
 };
 
-/// Descriptors of one ingress, address family and device path that travel together.
+/// Descriptors of one ingress, address family and device path that travel together. It has no
+/// `storage` while only the embedded card has the packets.
 struct alignas(64) PacketBatch : StoredBatch {
   ByteSpan get_descriptor_bytes() const {
     return {storage.get(), std::size_t{count} * packet_size};
@@ -101,8 +102,6 @@ struct alignas(64) PacketBatch : StoredBatch {
   void record_attempt(TimePoint now) { first_send_time = std::min(first_send_time, now); }
 
   bool is_resent = false;
-  /// If false, `storage` is only reserved, and the embedded card has the packets.
-  bool has_descriptors = true;
   std::uint16_t count = 0;
   /// The steps of multi-step packets.
   std::uint64_t step_mask = 0;

@@ -15,8 +15,17 @@ StoredBatch::Storage StoredBatch::allocate_storage(unsigned size_class) {
 }
 
 void StoredBatch::pack_pending_packets(std::byte* target) const {
-  for (std::uint64_t mask = pending_mask; mask != 0; mask &= mask - 1, target += packet_size) {
-    std::memmove(target, get_packet_bytes(std::countr_zero(mask)), packet_size);
+  // A constant size needs no call.
+  const auto pack_packets = [&](auto packet) {
+    for (std::uint64_t mask = pending_mask; mask != 0; mask &= mask - 1, target += sizeof packet) {
+      std::memcpy(&packet, get_packet_bytes(std::countr_zero(mask)), sizeof packet);
+      std::memcpy(target, &packet, sizeof packet);
+    }
+  };
+  if (is_ipv6()) {
+    pack_packets(Ipv6Descriptor{});
+  } else {
+    pack_packets(Ipv4Descriptor{});
   }
 }
 

@@ -39,6 +39,12 @@ struct StoredBatch {
   bool is_compacted() const { return size_class != kFullSizeClass; }
   bool is_ipv6() const { return packet_size == sizeof(Ipv6Descriptor); }
 
+  /// Returns the smallest size class that holds the pending packets.
+  std::uint8_t get_min_size_class() const {
+    return std::bit_width((std::size_t{packet_size} * std::popcount(pending_mask) - 1) /
+                          sizeof(Ipv6Descriptor));
+  }
+
   std::byte* get_packet_bytes(std::uint32_t offset) const {
     return storage.get() + _mm_popcnt_u64(_bzhi_u64(stored_mask, offset)) * packet_size;
   }
@@ -67,7 +73,7 @@ class BatchPool {
   std::size_t get_used_count() const { return batches_.size() - free_indexes_.size(); }
 
   /// Returns the index of an empty batch.
-  std::uint32_t allocate_batch() {
+  std::uint32_t allocate_batch(bool has_storage = true) {
     if (free_indexes_.empty()) [[unlikely]] {
       add_batch();
     }
@@ -76,13 +82,24 @@ class BatchPool {
     if (has_backlog() && free_indexes_.size() >= kPrefetchDistance) [[unlikely]] {
       prefetch_object(&batches_[free_indexes_[free_indexes_.size() - kPrefetchDistance]]);
     }
-    batches_[batch_index].storage = take_storage(StoredBatch::kFullSizeClass);
+    if (has_storage) {
+      batches_[batch_index].storage = take_storage(StoredBatch::kFullSizeClass);
+    }
     return batch_index;
+  }
+
+  /// Gives a batch without storage room for its pending packets, but for no further one.
+  void add_storage(Batch& batch) {
+    batch.size_class = batch.get_min_size_class();
+    batch.storage = take_storage(batch.size_class);
+    batch.stored_mask = batch.pending_mask;
   }
 
   void release_batch(std::uint32_t batch_index) {
     Batch& batch = batches_[batch_index];
-    free_storage_[batch.size_class].push_back(std::move(batch.storage));
+    if (batch.storage != nullptr) {
+      free_storage_[batch.size_class].push_back(std::move(batch.storage));
+    }
     batch = {};
     free_indexes_.push_back(batch_index);
   }
@@ -90,7 +107,7 @@ class BatchPool {
   /// Frees the storage of a batch with few pending packets if there is a backlog: while one service
   /// card is down, nearly every batch keeps a few. The batch can then take no further packet.
   void compact_if_sparse(Batch& batch) {
-    if (has_backlog() && !batch.is_compacted() &&
+    if (has_backlog() && batch.storage != nullptr && !batch.is_compacted() &&
         std::popcount(batch.pending_mask) <= kSparsePacketCount) [[unlikely]] {
       compact_batch(batch);
     }
@@ -125,9 +142,7 @@ class BatchPool {
   }
 
   [[gnu::noinline]] void compact_batch(StoredBatch& batch) {
-    const std::size_t byte_count =
-        std::size_t{batch.packet_size} * std::popcount(batch.pending_mask);
-    const std::uint8_t size_class = std::bit_width((byte_count - 1) / sizeof(Ipv6Descriptor));
+    const std::uint8_t size_class = batch.get_min_size_class();
     StoredBatch::Storage storage = take_storage(size_class);
     if (const auto& free_storage = free_storage_[size_class];
         free_storage.size() >= kPrefetchDistance) {
