@@ -18,6 +18,8 @@ class Fifo {
  public:
   bool is_empty() const { return head_ == tail_; }
   std::size_t get_size() const { return tail_ - head_; }
+  /// Returns true if appending one value moves no other.
+  bool has_spare_capacity() const { return static_cast<std::size_t>(end_ - tail_) >= 1; }
   /// Any other non-const method invalidates the result.
   std::span<Value> get_values() { return {head_, tail_}; }
   std::span<const Value> get_values() const { return {head_, tail_}; }

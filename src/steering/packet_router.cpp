@@ -109,11 +109,24 @@ void PacketRouter::admit_all_packets(std::span<const StoredRequest<Address>> req
   has_unsent_packets_ = true;
   const std::span links(links_);
   const std::span unsent_flags(unsent_flags_);
-  for (std::size_t offset = 0; offset < requests.size(); ++offset) {
-    const LinkIndex link_index = link_indexes[offset];
-    links[link_index].enqueue_packet(
-        first_packet.select_packet(offset, requests[offset].id.get_hash()));
+  const auto get_packet = [&](std::size_t offset) {
+    return first_packet.select_packet(offset, requests[offset].id.get_hash());
+  };
+  // In one loop, each load of a queue's end would wait for the address of the previous store.
+  std::array<PendingPacket*, StoredBatch::kCapacity> slots;
+  std::size_t count = 0;
+  for (; count < requests.size() && links[link_indexes[count]].has_free_slot(); ++count) {
+    const LinkIndex link_index = link_indexes[count];
+    slots[count] = links[link_index].take_free_slot();
     unsent_flags[link_index] = 1;
+  }
+#pragma GCC unroll 4
+  for (std::size_t offset = 0; offset < count; ++offset) {
+    *slots[offset] = get_packet(offset);
+  }
+  for (; count < requests.size(); ++count) {
+    links[link_indexes[count]].enqueue_packet(get_packet(count));
+    unsent_flags[link_indexes[count]] = 1;
   }
 }
 

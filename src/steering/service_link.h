@@ -65,6 +65,11 @@ class alignas(64) ServiceLink {
   /// Queues a packet that is younger than all others.
   [[gnu::always_inline]] void enqueue_packet(PendingPacket packet) { packets_.push_back(packet); }
 
+  bool has_free_slot() const { return packets_.has_spare_capacity(); }
+  /// As enqueue_packet(), but the caller writes the packet before it enqueues in any other way.
+  /// Requires has_free_slot().
+  PendingPacket* take_free_slot() { return packets_.extend_back(1); }
+
   /// Queues a packet of any age.
   void enqueue_stored_packet(PendingPacket packet) {
     is_ordered_ = false;
