@@ -10,10 +10,11 @@ namespace {
 class DelayIssueTest : public LoadedScenario {
  protected:
   /// Also checks that no packet is late without an event.
-  Cluster& start_checked_load(ClusterConfig config, std::uint32_t connection_count) {
+  Cluster& start_checked_load(ClusterConfig config, std::uint32_t connection_count,
+                              double load_fraction = 0.7) {
     config.cpu_costs.record_scale = LoadedCluster::kScale;
     config.record_limits = {100'000'000};
-    Cluster& cluster = start_load(config, 0.7, connection_count);
+    Cluster& cluster = start_load(config, load_fraction, connection_count);
     environment_.run_for(500ms);
     check_saved_packets(25ms);
     return cluster;
@@ -25,7 +26,8 @@ class DelayIssueTest : public LoadedScenario {
     ClusterConfig config = LoadedCluster::make_config(6);
     config.network.host_bytes_per_second = bytes_per_second;
     is_removed_ = false;
-    start_checked_load(config, connection_count)
+    // Only the long messages of the peak rate have 16-bit packet numbers.
+    start_checked_load(config, connection_count, 0.6)
         .submit_command(RemoveCardsCommand{{2}, ""},
                         [this](const AdminResult&) { is_removed_ = true; });
     return environment_.run_until([this] { return is_removed_; }, timeout);
