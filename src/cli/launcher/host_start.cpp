@@ -151,9 +151,9 @@ StartOutcome finish_host_start(const ClusterDirectory& directory, const HostOpti
   const TimePoint start_time = Clock::now();
   const auto can_return_early = [&] {
     const StartReport& report = watcher.get_report();
-    // A controller that has the log of a running cluster gives no wait reason.
+    // A controller gives no wait reason while it has a log from another process, or hears of one.
     const Duration wait_duration =
-        report.admits_cards() && has_deferred_etcd_member(directory, state)
+        report.wait_reason.empty() && has_deferred_etcd_member(directory, state)
             ? Clock::now() - start_time
             : watcher.get_wait_duration();
     if (options.skips_wait) {
