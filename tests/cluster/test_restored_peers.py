@@ -234,7 +234,9 @@ def test_one_command_continues_a_start_without_the_first_host(hosts, stop):
     hosts[1].run("restart", "--without-peer", hosts[0].ip_address)
     wait_until_started(hosts[1:])
     assert get_setting(hosts[2]) == 21
-    assert len(hosts[2].wait_until_balanced()["service_cards"]) == 4
+    # Cards that were failed over stay members.
+    wait_until(lambda: [card["state"] for card in hosts[2].get_status()["service_cards"]
+                        if card["state"] != "dead"] == ["active"] * 4)
     create_connections(hosts[2], range(1000, 1005))
     start_units(hosts[:1])
     assert count_connections(hosts[0]) == 5
