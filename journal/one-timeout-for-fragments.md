@@ -10,7 +10,7 @@ The setting had collected five exceptions: a formula in `up`, an allowance for e
 
 ## Rule
 
-A datagram expires seven eighths of `max_hold_ms` after its oldest request reached an interface card. The setting is ignored, and all five exceptions are gone.
+A datagram expires seven eighths of `max_hold_ms` after its oldest request reached an interface card. The setting and all five exceptions are gone.
 The last eighth lets `drop unknown` arrive before that card's own `timeout`. Up to 1/32 of `max_hold_ms` goes unreported, which leaves 94 ms by default.
 The new wait is never shorter than a value that `up` chose.
 

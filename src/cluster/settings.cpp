@@ -45,8 +45,6 @@ constexpr auto kDefinitions = std::to_array<SettingDefinition>({
      "Time between a member's heartbeats"},
     {"heartbeat_timeout_ms", &Settings::heartbeat_timeout, kMaxProtocolTimeoutMs,
      "The controller suspects a member that is silent this long"},
-    {"fragment_timeout_ms", &Settings::fragment_timeout, kMaxProtocolTimeoutMs,
-     "Obsolete and ignored: an incomplete datagram waits for seven eighths of max_hold_ms"},
     {"rejoin_delay_ms", &Settings::rejoin_delay, kMaxProtocolTimeoutMs,
      "Minimum duration of a suspicion; it doubles with each repeated one"},
     {"max_stall_ms", &Settings::max_stall, kMaxProtocolTimeoutMs,
@@ -111,7 +109,8 @@ constexpr auto kDefinitions = std::to_array<SettingDefinition>({
 });
 
 /// Stores and settings files of earlier releases have these. They are accepted and ignored.
-constexpr auto kObsoleteNames = std::to_array<std::string_view>({"fragment_record_timeout_ms"});
+constexpr auto kObsoleteNames =
+    std::to_array<std::string_view>({"fragment_record_timeout_ms", "fragment_timeout_ms"});
 
 constexpr std::array<std::pair<std::string_view, std::uint8_t>, 3> kPortSettingPrefixes{
     {{"tcp_port_", IPPROTO_TCP}, {"udp_port_", IPPROTO_UDP}, {"sctp_port_", IPPROTO_SCTP}}};

@@ -20,7 +20,6 @@ struct Settings {
   Duration max_hold = std::chrono::seconds(1);
   Duration heartbeat_interval = std::chrono::milliseconds(100);
   Duration heartbeat_timeout = std::chrono::seconds(1);
-  Duration fragment_timeout = std::chrono::milliseconds(500);
   Duration rejoin_delay = std::chrono::milliseconds(500);
   Duration max_stall = std::chrono::milliseconds(250);
   Duration slow_delay = std::chrono::milliseconds(50);

@@ -30,8 +30,9 @@ TEST(SettingsTest, omitted_sctp_timeouts_follow_a_longer_max_hold) {
 }
 
 TEST(SettingsTest, obsolete_setting_is_accepted_and_ignored) {
-  EXPECT_EQ(get_setting_values(apply_setting_values({}, {{"fragment_record_timeout_ms", "500"}})),
-            get_setting_values({}));
+  for (const char* name : {"fragment_record_timeout_ms", "fragment_timeout_ms"}) {
+    EXPECT_EQ(apply_setting_values({}, {{name, "5000"}}), Settings{}) << name;
+  }
 }
 
 TEST(SettingsTest, error_names_the_setting_and_its_value) {
