@@ -1,4 +1,4 @@
-# CPU contention costs far more than its share (open)
+# CPU contention costs far more than its share
 
 **Found by** a flood on the full chassis, whose rate fell from 100 M to 6 M packets/s in one of three runs. One busy loop on each core gave 3 M packets/s and 6.8 M timeouts. The full chassis has not been run since.
 
@@ -19,6 +19,31 @@
 
 No run had a wrong verdict or a lost connection. Other work shared the CPUs, so the runs vary widely.
 
-**The fix failed.** In the simulator the back-off restored the offered rate, with no failed packet in 8 of 8 seeds. On real processes it did not end the timeouts, and the rate was lower, so it was left out. Timeouts persist with a long suspicion timeout too, so real processes have another cause, which was not found. Yielding to the busy loops was a wrong guess.
+**The first fix failed.** In the simulator the back-off restored the offered rate, with no failed packet in 8 of 8 seeds. On real processes it did not end the timeouts, and the rate was lower, so it was left out. Timeouts persist with a long suspicion timeout too, so real processes have another cause, which was not found. Yielding to the busy loops was a wrong guess.
 
-**Tests.** `half_of_each_cpu_fails_no_packet_at_a_tenth_of_the_peak_rate` and `half_of_each_cpu_gives_a_quarter_of_the_peak_rate` are expected to fail. The back-off satisfies only the first.
+## The fix
+
+The back-off had missed two other timeouts that such stalls exceed. The simulated rate at 30% of the peak:
+
+| Change | Fraction of the peak |
+|---|---|
+| The client waits twice as long as any card's recent stall, up to a quarter of `max_hold_ms`. The deadlines of its batches follow, or a stalled card would reject them | 0.146 |
+| For comparison, also `suspicion_timeout_ms=400` | 0.162 |
+| For comparison, `lease_duration_ms=125` instead | 0.299 |
+| **Also, an owner asks a replica for leases of 125 ms after three late grants, each within 500 ms of the last** | Over 0.25 in 7 of 7 seeds |
+
+A lease of 20 ms expired between time slices, and a held request costs five times a lookup. The existing extension needs every packet of four windows to be late, which a card with half of a CPU never has.
+Counting expired leases instead of late grants would not work: under light traffic they expire all the time.
+
+On real processes, the setup above ran alternately on four CPUs that much other work shared too. Both versions have the new detector, but only the second allows for stalls on failed links.
+
+| Version | Packets/s, thousands | Timeouts | Suspicions |
+|---|---|---|---|
+| Before | 29, 27, 11 | 72,886; 1,705; 44,654 | 5, 5, 2 |
+| After | 81, 119, 119 | 0, 0, 0 | 0, 0, 0 |
+
+That is still a small part of the offered 2 M packets/s. The share of a CPU that each process had was not measured.
+
+**Cost.** If a card pauses while cards keep stalling, its packets move up to 250 ms later, and its replicas answer up to 105 ms later. The client adds a few instructions per tick, and an owner one comparison per grant. No packet has new work.
+
+**Tests.** `half_of_each_cpu_fails_no_packet_at_a_tenth_of_the_peak_rate` and `half_of_each_cpu_gives_a_quarter_of_the_peak_rate` pass.

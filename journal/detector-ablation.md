@@ -40,3 +40,39 @@ One seed per scenario shows what an exception prevents, but not that it prevents
 
 Random seeds have no CPU costs, so none of them needs these rules. Seven of the 29 prevent failed packets, and [the new design](detector-redesign.md) keeps their effect. Most of the others prevent one
 needless failover, in the test that was written for them. Six prevent nothing here. Five of those are gone; the one for a recently slow card stays, because real hosts [needed it](slow-parts.md#the-return-of-a-host-that-is-still-slow).
+
+## Silence and cuts
+
+| Switch | Without | Failed tests | Failed saved packets | Failed seeds | One of the tests |
+|---|---|---|---|---|---|
+| `q_answering_hosts` | One of several other hosts must answer | 2 | 0 | 0 | `leader_whose_rack_is_cut_from_two_others_suspects_nobody` |
+| `q_backoff` | The back-off after a wrong suspicion | 4 | 0 | 0 | `cluster_recovers_from_repairs_that_stall_the_cards` |
+| `q_behind_cut` | Reports across a known cut delay no rejoin | 0 | 0 | 0 |  |
+| `q_congested_reports` | Reports are withheld on a congested link | 0 | 0 | 0 |  |
+| `q_cover_last_copy` | A cut spares a last copy | 2 | 0 | 0 | `cut_leaves_the_only_interface_card_while_its_peer_has_a_last_copy` |
+| `q_cover_sole_holder` | A cut spares the side with both copies | 1 | 0 | 0 | `last_copy_does_not_switch_the_sides_of_the_only_two_service_hosts` |
+| `q_cover_sole_interface` | A cut spares the only interface card | 1 | 0 | 0 | `cut_leaves_the_only_interface_card_while_its_peer_has_a_last_copy` |
+| `q_cut_delays_links` | A cut-off host's failed links wait | 1 | 0 | 0 | `fails_over_no_other_host_and_fails_no_saved_packet` |
+| `q_cut_voids_backlogs` | A cut-off host's backlog reports are ignored | 1 | 0 | 0 | `fails_over_no_other_host_and_fails_no_saved_packet` |
+| `q_embedded_link` | An embedded card's link has longer | 2 | 0 | 0 | `briefly_starved_link_moves_no_packet_to_a_standalone_card` |
+| `q_half_heard` | Half of the cards, to act on silence | 3 | 0 | 0 | `cut_off_host_without_every_partition_suspects_no_card` |
+| `q_known_cut` | No back-off across a known cut | 2 | 0 | 0 | `cut_under_light_traffic_fails_no_saved_packet` |
+| `q_late_reply_explains_link` | A late probe reply explains a link | 3 | 0 | 0 | `cards_that_wait_long_for_a_cpu_are_not_suspected` |
+| `q_many_hosts` | A card that reports many hosts is distrusted | 1 | 0 | 0 | `card_that_reports_many_hosts_gets_no_briefly_stalled_card_suspected` |
+| `q_one_way` | Rule: it does not hear the leader | 1 | 0 | 0 | `idle_card_that_cannot_receive_is_suspected` |
+| `q_own_cut` | A cut-off leader needs a witness | 3 | 2 | 0 | `controller_that_hears_few_cards_repairs_nothing` |
+| `q_own_stall_heartbeats` | The leader's stall restarts the heartbeat timeout | 1 | 0 | 0 | `stalled_controller_suspects_nobody` |
+| `q_own_stall_probes` | The leader's stall extends probes | 0 | 0 | 0 |  |
+| `q_probed_is_unheard` | A silent probed card counts as unheard | 1 | 0 | 0 | `controller_that_hears_few_cards_repairs_nothing` |
+| `q_queueing_delay` | A probe allows for the queueing delay | 1 | 0 | 0 | `probe_deadline_includes_the_queueing_delay` |
+| `q_recent_reply` | A recent reply lengthens the next probe | 1 | 0 | 0 | `recurring_stalls_stop_causing_suspicions_until_the_cluster_has_settled` |
+| `q_runnable` | A runnable card has longer | 6 | 806 | 0 | `card_that_stops_being_runnable_gets_time_for_its_reply` |
+| `q_siblings` | A host fails over in one entry | 2 | 0 | 0 | `crash_of_two_hosts_is_failed_over_at_the_probe_deadline` |
+| `q_silent_reporter` | Rule: a reporter that does not answer | 0 | 0 | 0 |  |
+| `q_sleeping` | A sleeping card has longer | 0 | 0 | 0 |  |
+| `q_stalled_peer_degree` | A link to a stalled card is no evidence | 2 | 0 | 0 | `link_to_a_stalled_card_does_not_switch_the_sides` |
+| `q_starved_limit` | A longer stall limit in a starved cluster | 1 | 0 | 0 | `cards_that_wait_long_for_a_cpu_are_not_suspected` |
+| `q_third_heard` | A third of the cards, to act on reports | 1 | 0 | 0 | `controller_that_hears_few_cards_repairs_nothing` |
+
+Here the expectation that most could go was wrong. All but five have a test that needs them, and each is only a few lines. The five stay too: the withheld reports and the two extensions
+were added for real links and for a real chassis, which these scenarios model poorly, and without the other two a card would go or return later. Only the longer stall limit was replaced.

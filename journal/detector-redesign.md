@@ -12,13 +12,15 @@ and healthy cards still went on busy CPUs and under overload.
 
 | Concept | Replaces |
 |---|---|
-| **Stall allowance.** Each heartbeat says how late its sender's timer ran. Four times the delay that over a quarter of the members have had is added to the probe deadline of remote cards, to `max_stall`, and to both limits for slowness | Run queue waits per heartbeat, missed heartbeats, the successors' share of a CPU, the controller's long stall, and late replies without CPU waits. None of those covered a card of another host |
+| **Stall allowance.** Each heartbeat says how late its sender's timer ran. Four times the delay that over a quarter of the members have had is added to the probe deadline of remote cards, to `max_stall`, and to the limits for links, heartbeats and slowness | Run queue waits per heartbeat, missed heartbeats, the successors' share of a CPU, the controller's long stall, and late replies without CPU waits. None of those covered a card of another host |
 | **Lost time.** A saturated card is slow when its heartbeats show it 300 ms behind healthy cards, or 150 ms if it has nearly stopped. A late heartbeat restarts the count | Three rules for the rate, the load probes, and longer measurements for a sole interface card, starting cards, a saturated peer and a recent failover |
 | **Distance is a property of hosts.** The probes that find brief cuts carry their send time | Reference cards, response time medians, the distant reporter, and the rule for an unanswered load probe |
 | **Overload is one state of the cluster,** with a start and an end condition | An extension time per card, two majority tests and the check that all have kept up |
 
 The sender measures the delay, because a cut also makes heartbeats arrive late, and a crash just after a cut must not wait. A card that is silent now has reported nothing, so two
-crashed hosts of five raise no allowance. The allowance ends at half of `heartbeat_timeout_ms`: a report, a probe, 500 ms and a lease take 808 ms, against `max_hold_ms=1000`.
+crashed hosts of five raise no allowance. The allowance normally ends at half of `heartbeat_timeout_ms`: a report, a probe, 500 ms and a lease take 808 ms, against `max_hold_ms=1000`.
+With that as a hard limit, stalls of up to 600 ms still caused a suspicion in 4 of 12 tests of four schedules each. Such stalls fail packets anyway, so they get twice their length, and a late round trip allows
+for them too: 0 of 18.
 
 ## What was tried
 
@@ -32,6 +34,7 @@ crashed hosts of five raise no allowance. The allowance ends at half of `heartbe
 | Owners' reports count for any replica | A narrow path made a card with a normal rate slow. They count only for a replica with few packets, as before |
 | At most 30 ms of queueing is deducted from a round trip, as before | Without a reference card, a flood made a host distant, and 320 packets failed. The whole queueing delay is deducted |
 | A missed round is judged by the card that was probed | With 100 ms of delay the probed card changes before its reply. The host seemed cut off, and stayed for 1.6 s |
+| The mean rate decides whether a card has nearly stopped | Its first sample is partly from before the fault, so a capped host went after 465 ms, and 115 packets failed. The latest rate decides |
 | A sample is dated by its arrival | Heartbeats that a cut had queued all counted as recent |
 | Overload is judged per candidate, and forgotten after a second | The windows of an overloaded network gathered at one card, which went after 3 s in 1 of 3 seeds |
 

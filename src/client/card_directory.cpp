@@ -18,6 +18,10 @@ constexpr Duration kFirstDiscoveryInterval = std::chrono::milliseconds(2);
 /// service card, and again there. The fourth covers the drift of the clocks.
 constexpr int kMaxHoldsPerFenceLifetime = 4;
 
+/// Of `max_hold`. A packet must still have time for another card after the longest allowance.
+constexpr int kMaxStallAllowanceDivisor = 4;
+constexpr int kStallDecayDivisor = 16;
+
 /// Lower is better.
 auto get_rank(const CardSession& session) {
   return std::tuple(session.is_closing(), session.is_overdue(), session.get_status());
@@ -253,9 +257,15 @@ void CardDirectory::handle_peer_event(const PeerEvent& event, TimePoint now) {
 }
 
 void CardDirectory::process_tick(Duration elapsed, bool has_embedded_route, TimePoint now) {
+  stall_allowance_ -= std::min(stall_allowance_, elapsed / kStallDecayDivisor);
   bool has_change = false;
   for (const auto& [node_id, session] : sessions_) {
-    session->process_tick(elapsed);
+    const Duration allowance =
+        2 * session->process_tick(elapsed, stall_allowance_) - view_.suspicion_timeout;
+    // A longer silence was a failure.
+    if (allowance <= view_.max_hold / kMaxStallAllowanceDivisor) {
+      stall_allowance_ = std::max(stall_allowance_, allowance);
+    }
     has_change |= session->is_overdue() || session->is_closing() ||
                   (session->is_unresponsive() &&
                    session->get_status() == ClusterView::CardStatus::kAvailable);

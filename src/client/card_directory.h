@@ -121,6 +121,9 @@ class CardDirectory {
   /// One per available card, and at least one.
   std::vector<CardSession*> routes_{nullptr};
   std::uint32_t last_session_id_ = 0;
+  /// Lengthens the wait for a silent card to twice the recent stalls of any card. If all stall in
+  /// turn, a fixed timeout would end each attempt of a packet before its verdict.
+  Duration stall_allowance_{};
   bool has_missing_card_ = true;
   bool had_route_change_ = false;
   bool needs_hello_ = false;

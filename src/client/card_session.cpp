@@ -32,8 +32,8 @@ bool CardSession::send_hello(const ClientIdentity& identity) {
   }
   std::uint32_t batch_count = std::min(batch_indexes.size(), kMaxBatchCount);
   // After one suspicion timeout the client may have sent the batches to another card.
-  const std::int64_t deadline_ns =
-      clock_.compute_deadline(now + view_.suspicion_timeout + state_.deadline_extension, now);
+  const std::int64_t deadline_ns = clock_.compute_deadline(
+      now + view_.suspicion_timeout + std::max(state_.deadline_extension, stall_allowance_), now);
   for (std::uint32_t index = 0; index < batch_count; ++index) {
     const PacketBatch& batch = batches[batch_indexes[index]];
     const std::optional<DevicePathId> device_path_id = find_device_path_id(batch.device_path_index);
@@ -101,18 +101,27 @@ bool CardSession::apply_header(const SessionHeader& header, Duration polling_gap
   return true;
 }
 
-void CardSession::process_tick(Duration elapsed) {
+Duration CardSession::process_tick(Duration elapsed, Duration stall_allowance) {
+  stall_allowance_ = stall_allowance;
+  const bool has_answered = is_open() && state_.silent_time == Duration{};
+  const Duration ended_stall_time = has_answered ? std::exchange(stall_time_, {}) : Duration{};
+  if (has_batches() || stall_time_ != Duration{}) {
+    stall_time_ += view_.suspicion_timeout / SilenceTimer::kTicksPerTimeout;
+  }
   if (!is_open() && !is_unresponsive()) {
     state_.opening_liveness.record_silent_tick();
   }
   if (std::exchange(state_.is_blocked, false) || has_batches()) {
-    state_.liveness.record_silent_tick();
+    if (state_.silent_time >= stall_allowance) {
+      state_.liveness.record_silent_tick();
+    }
     state_.silent_time += elapsed;
   } else if (!is_overdue()) {
     state_.liveness.record_progress();
     state_.silent_time = {};
   }
   state_.deadline_extension -= std::min(state_.deadline_extension, elapsed / 16);
+  return ended_stall_time;
 }
 
 }  // namespace flowring

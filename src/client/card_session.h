@@ -22,7 +22,7 @@ class CardSession final : public IngressSession {
 
   bool is_open() const { return state_.phase == Phase::kOpen; }
   bool has_exited() const { return state_.phase == Phase::kExited; }
-  /// The card owes verdicts and has made no progress for a suspicion timeout.
+  /// The card owes verdicts and has made no progress for a suspicion timeout and the allowance.
   bool is_overdue() const { return state_.liveness.is_overdue(); }
   /// The card has not answered a new session for a suspicion timeout.
   bool is_unresponsive() const { return !is_open() && state_.opening_liveness.is_overdue(); }
@@ -63,8 +63,10 @@ class CardSession final : public IngressSession {
   /// whose answer the client should read promptly.
   bool awaits_clock_reading() const { return state_.probe != Probe::kNone; }
 
-  /// Handles a SilenceTimer tick, which comes `elapsed` after the previous one.
-  void process_tick(Duration elapsed);
+  /// Handles a SilenceTimer tick, which comes `elapsed` after the previous one. `stall_allowance`
+  /// lengthens the timeout of is_overdue() and the deadlines of batches. Returns the length of the
+  /// card's silence if that has just ended, or else 0.
+  Duration process_tick(Duration elapsed, Duration stall_allowance);
 
  private:
   /// Batches share messages, because a reader of shared memory waits for a cache miss per message.
@@ -98,6 +100,9 @@ class CardSession final : public IngressSession {
   ClusterView::CardStatus status_ = ClusterView::CardStatus::kSuspected;
   State state_;
   PeerClock clock_;
+  Duration stall_allowance_{};
+  /// Counted in ticks, so without the client's own stalls. It continues after a restart().
+  Duration stall_time_{};
   /// By path index.
   std::vector<std::optional<DevicePathId>> device_path_ids_{DevicePathId{0}};
   /// Used only by send_batches(), which would otherwise initialize all of them.

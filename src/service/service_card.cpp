@@ -241,7 +241,7 @@ class ServiceCard::Implementation final : public MemberAgent::Listener {
             executor_.schedule_retry();
           }
           backlog_.record_peer_refusal(grant->header.flags, now);
-          peers_.handle_lease_grant(peer, *grant);
+          peers_.handle_lease_grant(peer, *grant, now);
         }
         return !reader.is_truncated();
       case MessageType::kStreamData:

@@ -252,6 +252,11 @@ MUTATIONS = {
         "controller/failure/host_monitor.cpp", "= !host.has_missed_round;", "= false;"),
     "stall_allowance": Edit(
         "controller/failure/detection_timeouts.h", "kStallFactor = 4", "kStallFactor = 0"),
+    "client_stall_allowance": Edit(
+        "client/card_directory.cpp", "= std::max(stall_allowance_, allowance);", "= {};"),
+    "lease_for_late_grants": Edit(
+        "service/replication/peer_table.cpp", "peer.held_lease.has_recurring_late_grants(now)",
+        "false"),
     "overload_guard": Edit(
         "controller/failure/slow_part.cpp", "backlogs.is_overloaded() ||", "false ||"),
     "links_after_a_cut": Edit(

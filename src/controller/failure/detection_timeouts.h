@@ -19,7 +19,8 @@ namespace flowring {
 /// A report comes up to T/4 late, and a rate up to one heartbeat_interval. The replicas answer one
 /// commit and at most `lease_duration` after the suspicion. Four terms lengthen the wait:
 ///
-///   Stall allowance     StallMonitor, and a host that applies a failover  heartbeat_timeout / 2
+///   Term                When                                              At most
+///   Stall allowance     Many members stall, or a host applies a failover  heartbeat_timeout
 ///   Runnable process    On the leader's host                              max_stall
 ///   Queueing delay      Of the link to the card                           T
 ///   Back-off            After a wrong suspicion                           4 * heartbeat_timeout
@@ -45,15 +46,23 @@ class DetectionTimeouts {
   /// For how long the reports of a link must continue after both its ends have answered probes.
   /// A further link across a known cut confirms the earlier suspicions, so it has no back-off.
   Duration get_link_timeout(bool crosses_known_cut) const {
-    return get_settings().suspicion_timeout / 2 + (crosses_known_cut ? Duration{} : backoff_);
+    return get_settings().suspicion_timeout / 2 + stall_allowance_ +
+           (crosses_known_cut ? Duration{} : backoff_);
   }
 
-  Duration get_heartbeat_timeout() const { return get_settings().heartbeat_timeout + backoff_; }
+  Duration get_heartbeat_timeout() const {
+    return get_settings().heartbeat_timeout + stall_allowance_ + backoff_;
+  }
 
   /// A backlogged card is slow once it is this far behind a healthy one. `is_urgent` is for a
   /// service card that has nearly stopped, whose packets must still outlast its lease.
   Duration get_max_lost_time(bool is_urgent) const {
     return (is_urgent ? 3 : 6) * get_settings().slow_delay + stall_allowance_;
+  }
+
+  /// A later reply to a probe is late. Both ends may have stalled.
+  Duration get_max_round_trip(Duration queueing_delay) const {
+    return get_settings().slow_delay + queueing_delay + stall_allowance_ / 2;
   }
 
   /// A host is distant once all its replies have been late for this long. A regulated queue gets
@@ -75,11 +84,14 @@ class DetectionTimeouts {
   /// The stall that a healthy card may have at present.
   Duration get_stall_allowance() const { return stall_allowance_; }
   /// A failover that waits this much longer still ends before packets time out.
-  Duration get_max_stall_allowance() const { return get_settings().heartbeat_timeout / 2; }
-  /// `common_stall` is the result of StallMonitor::measure_common_stall().
+  Duration get_failover_allowance() const { return get_settings().heartbeat_timeout / 2; }
+  /// `common_stall` is the result of StallMonitor::measure_common_stall(). Stalls that need more
+  /// than get_failover_allowance() make packets time out by themselves.
   void set_common_stall(Duration common_stall) {
     constexpr int kStallFactor = 4;
-    stall_allowance_ = std::min(kStallFactor * common_stall, get_max_stall_allowance());
+    const Duration limit =
+        std::clamp(2 * common_stall, get_failover_allowance(), get_settings().heartbeat_timeout);
+    stall_allowance_ = std::min(kStallFactor * common_stall, limit);
   }
 
   /// Doubles the back-off, once per round of suspicions. Call for a suspected service card that is

@@ -113,7 +113,7 @@ void HostMonitor::handle_probe_reply(NodeId node, TimePoint send_time, TimePoint
     return;
   }
   host->second.reply_time = now;
-  if (now - send_time <= state_.get_settings().slow_delay + channel_.get_queueing_delay(node)) {
+  if (now - send_time <= timeouts_.get_max_round_trip(channel_.get_queueing_delay(node))) {
     host->second.prompt_reply_time = now;
   }
 }
@@ -150,7 +150,7 @@ Duration HostMonitor::get_stall_allowance(NodeId node, TimePoint now) const {
     return {};
   }
   return host->is_survivor && failover_time_ > now - state_.get_settings().heartbeat_timeout
-             ? timeouts_.get_max_stall_allowance()
+             ? std::max(timeouts_.get_failover_allowance(), timeouts_.get_stall_allowance())
              : timeouts_.get_stall_allowance();
 }
 

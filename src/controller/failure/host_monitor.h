@@ -40,7 +40,7 @@ class HostMonitor {
     return channel_.get_queueing_delay(node) > state_.get_settings().slow_delay / 4;
   }
   /// Returns the stall that `node` may have if it runs on another host, where the leader cannot see
-  /// its process. A failover's entry makes all survivors busy at once, so they get the longest.
+  /// its process. A failover's entry makes all survivors busy at once, so they get more.
   Duration get_stall_allowance(NodeId node, TimePoint now) const;
 
  private:

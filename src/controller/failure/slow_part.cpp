@@ -155,7 +155,7 @@ SlowPartSelector::Slowness SlowPartSelector::measure_slowness(const Member& card
   const double expected_rate = packet_count < seconds * low_rate ? healthy_rate : present_rate;
   return {std::chrono::round<Duration>(
               std::chrono::duration<double>(seconds - packet_count / expected_rate)),
-          packet_count / seconds / healthy_rate, busy_seconds / seconds,
+          backlog.samples.back().rate / healthy_rate, busy_seconds / seconds,
           fmt::format("in {:.0f} ms it decided {:.0f}% of the packets that a healthy card does "
                       "(it was {:.0f}% busy; the others now decide {:.0f}%)",
                       1000 * seconds, 100 * packet_count / seconds / healthy_rate,

@@ -37,7 +37,7 @@ struct SlowPartSelector {
   };
   struct Slowness {
     Duration lost_time{};
-    /// Of the rate of a healthy card.
+    /// Its latest rate, relative to that of a healthy card.
     double rate_fraction = 0;
     double busy_fraction = 0;
     std::string evidence = {};

@@ -18,6 +18,12 @@ class HeldLease {
   /// Returns when the lease is due for renewal or, once that is requested, expires.
   TimePoint get_renewal_deadline() const { return is_requested() ? expiry_ : renewal_time_; }
 
+  /// Returns whether stalls of either card keep delaying the grants, so that leases of the usual
+  /// duration expire before their renewal. One stall must not lengthen the next failover.
+  bool has_recurring_late_grants(TimePoint now) const {
+    return late_grant_count_ >= kMinLateGrantCount && late_grant_time_ > now - kLateGrantLifetime;
+  }
+
   void start_request(Duration duration, TimePoint now) {
     request_time_ = now;
     ++request_id_;
@@ -37,10 +43,15 @@ class HeldLease {
     return !has_unsent_request_;
   }
 
-  /// Returns false if `grant` does not answer the open request.
-  bool accept_grant(const LeaseGrant& grant) {
+  /// Returns false if `grant` does not answer the open request. `usual_duration` is
+  /// `lease_duration`.
+  bool accept_grant(const LeaseGrant& grant, Duration usual_duration, TimePoint now) {
     if (grant.request_id != request_id_ || !request_time_) {
       return false;
+    }
+    if (now - *request_time_ > usual_duration * 3 / 4) {
+      const bool recurs = std::exchange(late_grant_time_, now) > now - kLateGrantLifetime;
+      late_grant_count_ = recurs ? std::min(late_grant_count_ + 1, kMinLateGrantCount) : 1;
     }
     expiry_ = *request_time_ + duration_;
     renewal_time_ = *request_time_ + duration_ / 4;
@@ -49,7 +60,12 @@ class HeldLease {
   }
 
  private:
+  static constexpr int kMinLateGrantCount = 3;
+  static constexpr Duration kLateGrantLifetime = std::chrono::milliseconds(500);
+
   bool has_unsent_request_ = false;
+  int late_grant_count_ = 0;
+  TimePoint late_grant_time_ = TimePoint::min();
   std::optional<TimePoint> request_time_;
   TimePoint expiry_ = TimePoint::min();
   TimePoint renewal_time_ = TimePoint::min();

@@ -89,8 +89,11 @@ bool PeerTable::renew_used_lease(ServicePeer& peer, TimePoint now) {
 
 void PeerTable::request_lease(ServicePeer& peer, TimePoint now) {
   if (!peer.held_lease.is_requested()) {
-    peer.held_lease.start_request(
-        std::max(agent_.get_state().get_settings().lease_duration, min_lease_duration_), now);
+    const Settings& settings = agent_.get_state().get_settings();
+    const Duration min_duration = peer.held_lease.has_recurring_late_grants(now)
+                                      ? settings.max_stall / 2
+                                      : min_lease_duration_;
+    peer.held_lease.start_request(std::max(settings.lease_duration, min_duration), now);
     renewal_deadlines_[peer.index] = peer.held_lease.get_renewal_deadline();
     queue_output(peer);
   }
@@ -101,8 +104,8 @@ void PeerTable::handle_lease_request(ServicePeer& peer, const LeaseRequest& requ
   queue_output(peer);
 }
 
-void PeerTable::handle_lease_grant(ServicePeer& peer, const LeaseGrant& grant) {
-  if (peer.held_lease.accept_grant(grant)) {
+void PeerTable::handle_lease_grant(ServicePeer& peer, const LeaseGrant& grant, TimePoint now) {
+  if (peer.held_lease.accept_grant(grant, agent_.get_state().get_settings().lease_duration, now)) {
     renewal_deadlines_[peer.index] = peer.held_lease.get_renewal_deadline();
     peer.liveness.record_progress();
     update_credit(peer, grant.credit);

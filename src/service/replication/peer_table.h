@@ -43,7 +43,7 @@ class PeerTable {
   void set_refusal_state(std::uint8_t state) { refusal_state_ = state; }
   void set_min_lease_duration(Duration duration) { min_lease_duration_ = duration; }
   void handle_lease_request(ServicePeer& peer, const LeaseRequest& request);
-  void handle_lease_grant(ServicePeer& peer, const LeaseGrant& grant);
+  void handle_lease_grant(ServicePeer& peer, const LeaseGrant& grant, TimePoint now);
   /// Call after applying `new_items`, which the next flush_output() acknowledges.
   void handle_stream_header(ServicePeer& peer, const StreamHeader& header, ByteSpan new_items,
                             TimePoint now);

@@ -39,12 +39,12 @@ class CpuContentionTest : public LoadedScenario {
 
 TEST_F(CpuContentionTest, half_of_each_cpu_fails_no_packet_at_a_tenth_of_the_peak_rate) {
   const LoadReport report = run_with_contention(0.1, 20ms);
-  EXPECT_KNOWN_ISSUE(EXPECT_EQ(report.failed_saved_packet_count, 0));
+  EXPECT_EQ(report.failed_saved_packet_count, 0);
 }
 
 TEST_F(CpuContentionTest, half_of_each_cpu_gives_a_quarter_of_the_peak_rate) {
   const LoadReport report = run_with_contention(0.3, 20ms);
-  EXPECT_KNOWN_ISSUE(EXPECT_GT(compute_peak_fraction(report), 0.25));
+  EXPECT_GT(compute_peak_fraction(report), 0.25);
 }
 
 TEST_F(CpuContentionTest, cards_that_wait_long_for_a_cpu_are_not_suspected) {
