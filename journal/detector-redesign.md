@@ -13,7 +13,7 @@ and healthy cards still went on busy CPUs and under overload.
 | Concept | Replaces |
 |---|---|
 | **Stall allowance.** Each heartbeat says how late its sender's timer ran. Four times the delay that over a quarter of the members have had is added to the probe deadline of remote cards, to `max_stall`, and to the limits for links, heartbeats and slowness | Run queue waits per heartbeat, missed heartbeats, the successors' share of a CPU, the controller's long stall, and late replies without CPU waits. None of those covered a card of another host |
-| **Lost time.** A saturated card is slow when its heartbeats show it 300 ms behind healthy cards, or 150 ms if it has nearly stopped. A late heartbeat restarts the count | Three rules for the rate, the load probes, and longer measurements for a sole interface card, starting cards, a saturated peer and a recent failover |
+| **Lost time.** A saturated card is slow when its heartbeats show it 300 ms behind healthy cards, or 150 ms if it has nearly stopped. A stall counts as two intervals at most, and never toward the shorter limit | Three rules for the rate, the load probes, and longer measurements for a sole interface card, starting cards, a saturated peer and a recent failover |
 | **Distance is a property of hosts.** The probes that find brief cuts carry their send time | Reference cards, response time medians, the distant reporter, and the rule for an unanswered load probe |
 | **Overload is one state of the cluster,** with a start and an end condition | An extension time per card, two majority tests and the check that all have kept up |
 
@@ -35,6 +35,9 @@ for them too: 0 of 18.
 | At most 30 ms of queueing is deducted from a round trip, as before | Without a reference card, a flood made a host distant, and 320 packets failed. The whole queueing delay is deducted |
 | A missed round is judged by the card that was probed | With 100 ms of delay the probed card changes before its reply. The host seemed cut off, and stayed for 1.6 s |
 | The mean rate decides whether a card has nearly stopped | Its first sample is partly from before the fault, so a capped host went after 465 ms, and 115 packets failed. The latest rate decides |
+| A late heartbeat ends the measurement, as first committed | An independent test stopped a card or host for 70 to 160 ms at a time, with bursts of 3 to 20 ms. Up to 1.5 M saved packets failed, in 11 of 16 runs, and none with the old design. A card at a quarter of its speed has late heartbeats too, and went after up to 1 s. With stalls counted, no packet failed in 8 of 8 runs |
+| The stalls of one host of three raise the allowance | That host delayed its own failover by 500 ms. A second host must share them |
+| Any slow card may go | A healthy card that waited for a slow one's leases had nearly stopped, and went first in 3 of 12 seeds. Only the card that is furthest behind is judged |
 | A sample is dated by its arrival | Heartbeats that a cut had queued all counted as recent |
 | Overload is judged per candidate, and forgotten after a second | The windows of an overloaded network gathered at one card, which went after 3 s in 1 of 3 seeds |
 

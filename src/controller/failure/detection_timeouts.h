@@ -54,10 +54,12 @@ class DetectionTimeouts {
     return get_settings().heartbeat_timeout + stall_allowance_ + backoff_;
   }
 
-  /// A backlogged card is slow once it is this far behind a healthy one. `is_urgent` is for a
-  /// service card that has nearly stopped, whose packets must still outlast its lease.
-  Duration get_max_lost_time(bool is_urgent) const {
-    return (is_urgent ? 3 : 6) * get_settings().slow_delay + stall_allowance_;
+  /// A backlogged card is slow once it is this far behind a healthy one.
+  Duration get_max_lost_time() const { return 6 * get_settings().slow_delay + stall_allowance_; }
+  /// The same, for a service card that has nearly stopped, whose packets must outlast its lease
+  /// too.
+  Duration get_max_urgent_lost_time() const {
+    return 3 * get_settings().slow_delay + stall_allowance_;
   }
 
   /// A later reply to a probe is late. Both ends may have stalled.

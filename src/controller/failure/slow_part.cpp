@@ -20,6 +20,11 @@ constexpr double kMaxUrgentRateFraction = 0.125;
 constexpr double kMinBusyFraction = 0.9;
 /// Of `heartbeat_interval`.
 constexpr double kMinStallFactor = 1.5;
+constexpr double kMaxStallFactor = 2;
+
+Duration to_duration(double seconds) {
+  return std::chrono::round<Duration>(std::chrono::duration<double>(seconds));
+}
 
 double compute_median(std::vector<double> values) {
   const auto middle = values.begin() + std::ssize(values) / 2;
@@ -55,12 +60,14 @@ Suspicions SlowPartSelector::select_slow_part() const {
       healthy_rates[card.role] = measure_healthy_rates(card.role);
     }
     const Slowness& slowness = cards[node] = measure_slowness(card, healthy_rates[card.role]);
-    if (is_slow(card, slowness) &&
+    // The peers of a slow card wait for its leases, so the one that is furthest behind is the
+    // cause.
+    if (is_saturated(card, slowness) &&
         (slowest == nullptr || slowness.lost_time > cards[slowest->node_id].lost_time)) {
       slowest = &card;
     }
   }
-  if (slowest == nullptr) {
+  if (slowest == nullptr || !is_slow(*slowest, cards[slowest->node_id])) {
     return select_slow_path_end();
   }
   const Slowness& slowness = cards[slowest->node_id];
@@ -74,25 +81,29 @@ Suspicions SlowPartSelector::select_slow_part() const {
       part.emplace(node, make_suspicion(format_member_name(*slowest) + " on its host is slow"));
     }
   }
-  return allows_failover(part, backlogs.get_cards().at(slowest->node_id).first_report_time)
-             ? part
-             : Suspicions{};
+  // A failover's successors stall too, so stalls replace no other part.
+  const TimePoint first_report_time =
+      slowness.has_stall ? TimePoint::min()
+                         : backlogs.get_cards().at(slowest->node_id).first_report_time;
+  return allows_failover(part, first_report_time) ? part : Suspicions{};
 }
 
 /// The backlog must be a queue at `card`, and not the latency of a card that keeps up. An interface
 /// card also reports itself while it waits for most service cards.
+bool SlowPartSelector::is_saturated(const Member& card, const Slowness& slowness) const {
+  return slowness.busy_fraction >= kMinBusyFraction ||
+         (is_current(backlogs.get_cards().at(card.node_id).severe_report_time) &&
+          (card.role == MemberRole::kServiceCard || hosts.has_congested_link(card.node_id)));
+}
+
 bool SlowPartSelector::is_slow(const Member& card, const Slowness& slowness) const {
-  const CardBacklog& backlog = backlogs.get_cards().at(card.node_id);
-  const bool is_severe = is_current(backlog.severe_report_time);
-  const bool is_service_card = card.role == MemberRole::kServiceCard;
-  const bool is_urgent =
-      is_severe && is_service_card && slowness.rate_fraction < kMaxUrgentRateFraction;
   // The clients of a host that was slow make the interface cards that they moved to backlogged.
-  const bool is_overload = (backlogs.is_overloaded() || backlog.shares_overload) &&
-                           !rejoins.was_recently_slow(card.node_id, now);
-  return !is_overload && slowness.lost_time >= timeouts.get_max_lost_time(is_urgent) &&
-         (slowness.busy_fraction >= kMinBusyFraction ||
-          (is_severe && (is_service_card || hosts.has_congested_link(card.node_id))));
+  if ((backlogs.is_overloaded() || backlogs.get_cards().at(card.node_id).shares_overload) &&
+      !rejoins.was_recently_slow(card.node_id, now)) {
+    return false;
+  }
+  return slowness.lost_time >= timeouts.get_max_lost_time() ||
+         slowness.urgent_lost_time >= timeouts.get_max_urgent_lost_time();
 }
 
 SlowPartSelector::HealthyRates SlowPartSelector::measure_healthy_rates(MemberRole role) const {
@@ -119,8 +130,9 @@ SlowPartSelector::HealthyRates SlowPartSelector::measure_healthy_rates(MemberRol
 SlowPartSelector::Slowness SlowPartSelector::measure_slowness(const Member& card,
                                                               const HealthyRates& healthy) const {
   if (hosts.is_distant(card.node_id, now) && backlogs.is_host_a_part(card)) {
-    return {Duration::max(), /*rate_fraction=*/0, /*busy_fraction=*/1,
-            "its host has a longer round trip than the others"};
+    return {.lost_time = Duration::max(),
+            .busy_fraction = 1,
+            .evidence = "its host has a longer round trip than the others"};
   }
   const CardBacklog& backlog = backlogs.get_cards().at(card.node_id);
   // A rate that cards have reached, or a saturated network would make one look slow. The others
@@ -133,18 +145,26 @@ SlowPartSelector::Slowness SlowPartSelector::measure_slowness(const Member& card
       kMinPeakRateFraction * healthy_rate * (healthy.card_count - 1) / healthy.card_count;
   const TimePoint start_time =
       std::max(backlog.start_time - get_slow_delay(), backlog.lease_end_time);
+  const double interval = to_seconds(state.get_settings().heartbeat_interval);
+  double elapsed_seconds = 0;
   double seconds = 0;
   double packet_count = 0;
   double busy_seconds = 0;
+  double urgent_seconds = 0;
+  bool has_stall = false;
   for (const RateSample& sample : std::views::reverse(backlog.samples)) {
-    // Heartbeats can arrive in a burst, so the card's own clock dates the earlier ones.
-    const double overlap = std::min(
-        sample.seconds, to_seconds(backlog.samples.back().end_time - start_time) - seconds);
-    // A late heartbeat shows a stall, after which the card may have its speed back.
-    if (overlap <= 0 || sample.rate >= std::max(present_rate, low_rate) ||
-        sample.seconds > kMinStallFactor * to_seconds(state.get_settings().heartbeat_interval)) {
+    // Heartbeats can arrive in a burst, so the card's own clock dates the earlier ones. One stall,
+    // however long, must not reach the limit.
+    const double overlap =
+        std::min({sample.seconds, kMaxStallFactor * interval,
+                  to_seconds(backlog.samples.back().end_time - start_time) - elapsed_seconds});
+    if (overlap <= 0 || packet_count + overlap * sample.rate >=
+                            (seconds + overlap) * std::max(present_rate, low_rate)) {
       break;
     }
+    has_stall |= sample.seconds > kMinStallFactor * interval;
+    urgent_seconds += has_stall ? 0 : overlap * (1 - sample.rate / healthy_rate);
+    elapsed_seconds += sample.seconds;
     seconds += overlap;
     packet_count += overlap * sample.rate;
     busy_seconds += overlap * sample.busy_fraction;
@@ -153,9 +173,11 @@ SlowPartSelector::Slowness SlowPartSelector::measure_slowness(const Member& card
     return {};
   }
   const double expected_rate = packet_count < seconds * low_rate ? healthy_rate : present_rate;
-  return {std::chrono::round<Duration>(
-              std::chrono::duration<double>(seconds - packet_count / expected_rate)),
-          backlog.samples.back().rate / healthy_rate, busy_seconds / seconds,
+  const bool is_urgent = card.role == MemberRole::kServiceCard &&
+                         is_current(backlog.severe_report_time) &&
+                         backlog.samples.back().rate < kMaxUrgentRateFraction * healthy_rate;
+  return {to_duration(seconds - packet_count / expected_rate),
+          to_duration(is_urgent ? urgent_seconds : 0), has_stall, busy_seconds / seconds,
           fmt::format("in {:.0f} ms it decided {:.0f}% of the packets that a healthy card does "
                       "(it was {:.0f}% busy; the others now decide {:.0f}%)",
                       1000 * seconds, 100 * packet_count / seconds / healthy_rate,

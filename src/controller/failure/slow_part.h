@@ -37,8 +37,9 @@ struct SlowPartSelector {
   };
   struct Slowness {
     Duration lost_time{};
-    /// Its latest rate, relative to that of a healthy card.
-    double rate_fraction = 0;
+    /// The part of `lost_time` since its last stall, if it has nearly stopped.
+    Duration urgent_lost_time{};
+    bool has_stall = false;
     double busy_fraction = 0;
     std::string evidence = {};
   };
@@ -48,6 +49,7 @@ struct SlowPartSelector {
     return backlogs.get_part(first) == backlogs.get_part(second);
   }
   bool is_current(TimePoint report_time) const { return report_time > now - get_slow_delay(); }
+  bool is_saturated(const Member& card, const Slowness& slowness) const;
   bool is_slow(const Member& card, const Slowness& slowness) const;
   HealthyRates measure_healthy_rates(MemberRole role) const;
   Slowness measure_slowness(const Member& card, const HealthyRates& healthy) const;

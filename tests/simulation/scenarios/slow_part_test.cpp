@@ -120,6 +120,35 @@ TEST_P(DistantHostTest, distant_host_returns_only_when_its_delay_has_ended) {
   wait_for_suspicion(GetParam(), false);
 }
 
+/// The parameters are the host count, and the milliseconds of each stall and of each burst.
+class ThrottledPartTest : public SlowPartTest,
+                          public testing::WithParamInterface<std::tuple<int, int, int>> {};
+
+// As under a CPU quota. Most heartbeats are late, but no stall causes a suspicion.
+TEST_P(ThrottledPartTest, part_that_runs_in_short_bursts_loses_its_load) {
+  const auto [host_count, stall_ms, burst_ms] = GetParam();
+  ClusterConfig config = LoadedCluster::make_config(host_count);
+  config.settings.suspicion_timeout = 200ms;
+  config.settings.lease_duration = 160ms;
+  Cluster& cluster = start_load(config, 0.2);
+  const Process& card = cluster.get_member(2);
+  for (Process* member : cluster.list_live_members()) {
+    const bool is_throttled = host_count == 1 ? member == &card : &member->host == &card.host;
+    for (Duration delay{}; is_throttled && delay < 3s; delay += (stall_ms + burst_ms) * 1ms) {
+      environment_.schedule_event(
+          delay, [member, duration = stall_ms * 1ms] { member->stall_process(duration); });
+    }
+  }
+  EXPECT_LE(wait_for_suspicion(2, true, 3s), 1s);
+  environment_.run_for(1500ms);
+  check_saved_packets(1s, host_count == 1 ? "" : card.address.host);
+  check_suspected_host(card.address.host);
+}
+
+INSTANTIATE_TEST_SUITE_P(Patterns, ThrottledPartTest,
+                         testing::Values(std::tuple(1, 120, 4), std::tuple(1, 70, 3),
+                                         std::tuple(3, 120, 4), std::tuple(3, 160, 20)));
+
 TEST_F(SlowPartTest, host_whose_inbound_link_nearly_stops_loses_its_load) {
   Process& card = start_load(LoadedCluster::make_config(6), 0.3).get_member(2);
   card.host.inbound.bytes_per_second = 1e4;

@@ -21,6 +21,7 @@ class FakeCard : public FakeNode, private StateMachine, private MemberAgent::Lis
   const ClusterState& get_state() const { return agent_.get_state(); }
   /// A policy became active before this card had compiled it.
   bool had_uncompiled_policy() const { return had_uncompiled_policy_; }
+  void report_backlog(const Backlog& backlog) { agent_.report_backlogs({&backlog, 1}); }
   /// Without reports, a repair never ends.
   void stop_partition_reports() { reports_partitions_ = false; }
   /// Without a finished sweep, no further policy is activated.

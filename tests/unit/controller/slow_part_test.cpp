@@ -13,11 +13,6 @@ class SlowPartTest : public ClusterFixture {
 
   void SetUp() override {
     start_cluster(6);
-    ASSERT_EQ(run_command(SetSettingsCommand{{{"suspicion_timeout_ms", "400"},
-                                              {"lease_duration_ms", "300"},
-                                              {"max_hold_ms", "1500"}}})
-                  .error_message,
-              "");
     backlogs_.emplace(get_state());
     run_until_slow(1s);
   }
@@ -87,11 +82,42 @@ class SlowPartTest : public ClusterFixture {
   std::map<CardId, proto::CardStatistics> totals_;
 };
 
-TEST_F(SlowPartTest, wait_for_the_lease_of_a_suspected_card_is_no_slowness) {
-  start_backlog(3, 0.1);
-  backlogs_->record_failover(*get_state().find_card(2), now_);
-  EXPECT_EQ(run_until_slow(400ms), 0);
-  EXPECT_EQ(run_until_slow(200ms), 3);
+using SlowPartFailoverTest = ClusterFixture;
+
+TEST_F(SlowPartFailoverTest, wait_for_the_lease_of_a_silent_card_is_no_slowness) {
+  TimePoint start_time = TimePoint::max();
+  // From then on, card 3 has a severe backlog, and decides a fifth of the others' packets.
+  fill_card_statistics_ = [&](CardId card_id, CardStatistics& statistics) {
+    const TimePoint now = network_.get_time();
+    const double lost_seconds =
+        card_id == 3 ? 0.8 * to_seconds(now - std::min(now, start_time)) : 0;
+    statistics.busy_seconds = to_seconds(now.time_since_epoch()) / 10;
+    statistics.packet_count =
+        std::lround(10'000 * (to_seconds(now.time_since_epoch()) - lost_seconds));
+  };
+  start_cluster(6);
+  ASSERT_EQ(run_command(SetSettingsCommand{{{"suspicion_timeout_ms", "400"},
+                                            {"lease_duration_ms", "300"},
+                                            {"max_hold_ms", "1500"}}})
+                .error_message,
+            "");
+  network_.run_for(1s);
+  const auto run_until_suspected = [&](CardId card_id, Duration timeout) {
+    for (Duration elapsed{}; elapsed < timeout && get_state().find_card(card_id)->is_reachable();
+         elapsed += 10ms) {
+      get_card(kInterfaceCardId)
+          .report_backlog({get_card(3).get_node_id(), network_.get_time() - start_time, true});
+      network_.run_for(10ms);
+    }
+    return get_state().find_card(card_id)->is_suspected;
+  };
+  get_card(2).set_paused(true);
+  network_.run_for(300ms);
+  start_time = network_.get_time();
+  ASSERT_TRUE(run_until_suspected(2, 1s));
+  // The lease takes 300 ms, and the card then loses 300 ms in 375.
+  EXPECT_FALSE(run_until_suspected(3, 650ms));
+  EXPECT_TRUE(run_until_suspected(3, 200ms));
 }
 
 TEST_F(SlowPartTest, milder_slowdown_must_last_longer) {
