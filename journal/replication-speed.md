@@ -91,6 +91,9 @@ the excess prefetches are dropped.
 The kept loop, the direct store of the result and a byte of flags in place of bit fields together took 9 to 10% off the replica's samples in `first-packets` and 7 to 8% in `short-tcp` (two pairs of runs each, relative
 to the generator's samples), and 24 of its 330 instructions per item.
 
+**At full size the loop gains less.** On the idle guest, 16 + 14 embedded changed the variant every 125 ms. In `short-tcp` an item took 270 cycles with the kept loop and 276 with the previous one. Groups of 16 and 64,
+`prefetchw` and the conditional second bucket took 269 to 272. No variant changed the rate beyond its standard error, of 2.6% there and 1.3% in `mobile`.
+
 Three further designs failed.
 
 | Design | Result |
@@ -109,7 +112,7 @@ An IPv6 creation needs three random lines in two pages of the replica. The exper
 | Checking, probing, counting, storing and logging the result: about 210 instructions | 34% | A third of the instructions are spills around rare calls. Walks block retirement, so nothing here overlaps with them |
 | Reading the message | 9% | Items under 72 bytes |
 
-- **The replica is still 28 to 31% of a card that only writes**, about its share in 09ed483, which logs no results.
+- **The replica is still 28 to 31% of a card that only writes**, about its share in 09ed483, which logs no results. On the busiest cards of `short-tcp` at full size it has 24%, with 110 ns per item.
 - The sweep reads every slot of the owned tables in 10 s. That is 1.8% of a card at full size, and only fewer slots would lower it.
 - **Opening was not brought near its limit.** A card touches the memory of its whole record limit once it holds 5% of it, and the kernel's clearing of those pages took 14 to 33% of three cards' CPUs, at up to 3.5 s per GiB on this host.
   New connections wait meanwhile. Planning the tables in stages was not built: rehashing a byte costs several times as much as clearing it on an idle host, and denser tables slow every lookup.
