@@ -101,3 +101,36 @@ That test failed 1 of 16 seeds before and 2 of 16 after, so the change waits unt
 
 **One append for the stream, the result and the waiting verdict was not built.** The row without a result log bounds its gain at 4 to 8% of the owner's write. The three have different lifetimes:
 an item and a verdict are dropped after one round trip, so their buffers stay cached, and a result lives for two seconds. One log would write 100 bytes to memory for each write in place of 40, and the replica needs a log of results anyway.
+
+## Result
+
+`bench/run.py compare` on four CPUs of the shared machine, alternating, with the replica's changes of the same day:
+
+| | 09ed483 | This version | Ratio of the medians |
+|---|---|---|---|
+| M first packets/s | 2.37, 2.96, 2.93, 2.89 | 2.70, 3.04, 3.24, 3.00 | 1.04 |
+| M short TCP connections/s | 0.56, 0.45, 0.55, 0.64 | 0.57, 0.47, 0.74, 0.75 | 1.18 |
+| T14, M packets/s. Its one worker is the limit, and the cards idle for over 40% of the time | 36.5, 30.1, 36.6, 37.4 | 29.5, 30.1, 30.8, 31.5 | 0.83 |
+
+**The target of 1.6 times is missed.** At full size, before the prefetch was corrected, 16 + 14 carried 122, 141 and 136 M packets/s against 116, 119 and 126, and `short-tcp` 26.5, 28.3 and 29.2 M packets/s
+against 30.2, 31 and 33. Two of those three runs of 16 + 14 refused connections, so they do not count. The header was not timed reliably by itself: it changes no instruction count by much, and two pairs of runs gave
+391 and 393 ns per first packet against 630 and 583, but 428 and 563 against 492 and 543 for `short-tcp`.
+
+## What separates a write from its roofline
+
+A first packet takes about 330 ns on its two cards, against 60 to 170. The shares are of one profile.
+
+| Part | Share | Instructions | Limit |
+|---|---|---|---|
+| Replica | 30% | 340 | Half of it waits for the page walks of the slot and the remainder |
+| Owner: decrypt, decide, admit, insert and append | 23% | 590 | Flat. A write updates about 20 counters and cursors besides its data |
+| Owner: decode and probe | 12% | 140 | The page walk of the slot |
+| Owner: collect, sort and prefetch | 8% | 130 | The header, the write number and the remainder's page walk |
+| Classifier and the admission's sketch | 10% | 130 without the sketch | Four tree searches; four AES blocks for each sampled connection |
+| Links, sweeps and verdicts | 17% | 250 | |
+
+- **Pages.** A creation touches 1.7 random pages of the tables on each card. Their prefetches block retirement, so no computation overlaps them. Those loops take about 30% of the time, or 100 ns: the roofline's own figure.
+  Only a layout with the remainder in the slot's page would lower it, and that spreads the steady lookups over more pages.
+- **Instructions.** The target needs 210 ns, which leaves 110 for the other 230. No line has over 2% of the owner's instructions. Counters that are updated once for each group, and a classifier that
+  takes a whole group, might remove a quarter of them (an estimate), but would be a second version of each append.
+- **The first IPv6 datagram** still waits for its remainder in a hash table and then takes the general path. It is 3% of the requests that leave the steady path in `mobile`, and about a sixth of their time.
