@@ -18,7 +18,7 @@ constexpr double kMinOverloadSpread = 0.25;
 constexpr double kMinShareFraction = 2.0 / 3;
 
 double get_last_rate(const CardBacklog& card) {
-  return card.samples.empty() ? 0 : card.samples.back().rate;
+  return card.samples.empty() ? 0 : card.samples.front().rate;
 }
 
 }  // namespace
@@ -67,9 +67,9 @@ void BacklogTable::record_heartbeat(const Member& card, const proto::CardStatist
   const double busy_seconds = totals.busy_seconds() - previous.busy_seconds() +
                               totals.cpu_wait_seconds() - previous.cpu_wait_seconds();
   record.peak_rate = std::max(rate, record.peak_rate * std::exp2(-seconds / kPeakHalfLifeSeconds));
-  record.samples.push_back({now, seconds, rate, std::min(1.0, busy_seconds / seconds)});
-  while (record.samples.front().end_time < now - kSampleLifetime) {
-    record.samples.pop_front();
+  record.samples.push_front({now, seconds, rate, std::min(1.0, busy_seconds / seconds)});
+  while (record.samples.back().end_time < now - kSampleLifetime) {
+    record.samples.pop_back();
   }
 }
 

@@ -41,7 +41,7 @@ struct CardBacklog {
   TimePoint start_time;
   /// Until this time its packets may have waited for the lease of a suspected card.
   TimePoint lease_end_time = TimePoint::min();
-  /// Those of the last seconds, oldest first.
+  /// Those of the last seconds, newest first.
   std::deque<RateSample> samples;
   /// The highest recent rate.
   double peak_rate = 0;

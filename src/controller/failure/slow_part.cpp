@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <limits>
-#include <ranges>
 
 #include <fmt/core.h>
 
@@ -115,7 +114,7 @@ SlowPartSelector::HealthyRates SlowPartSelector::measure_healthy_rates(MemberRol
     card_count += state.find_member(node)->role == role ? 1 : 0;
     if (state.find_member(node)->role == role && !card.samples.empty() &&
         !is_current(card.last_report_time)) {
-      const RateSample& sample = card.samples.back();
+      const RateSample& sample = card.samples.front();
       present_rates.push_back(sample.rate);
       peak_rates.push_back(card.peak_rate);
       max_rates.push_back(sample.rate > 0 && sample.busy_fraction > 0
@@ -152,12 +151,12 @@ SlowPartSelector::Slowness SlowPartSelector::measure_slowness(const Member& card
   double busy_seconds = 0;
   double urgent_seconds = 0;
   bool has_stall = false;
-  for (const RateSample& sample : std::views::reverse(backlog.samples)) {
+  for (const RateSample& sample : backlog.samples) {
     // Heartbeats can arrive in a burst, so the card's own clock dates the earlier ones. One stall,
     // however long, must not reach the limit.
     const double overlap =
         std::min({sample.seconds, kMaxStallFactor * interval,
-                  to_seconds(backlog.samples.back().end_time - start_time) - elapsed_seconds});
+                  to_seconds(backlog.samples.front().end_time - start_time) - elapsed_seconds});
     if (overlap <= 0 || packet_count + overlap * sample.rate >=
                             (seconds + overlap) * std::max(present_rate, low_rate)) {
       break;
@@ -175,7 +174,7 @@ SlowPartSelector::Slowness SlowPartSelector::measure_slowness(const Member& card
   const double expected_rate = packet_count < seconds * low_rate ? healthy_rate : present_rate;
   const bool is_urgent = card.role == MemberRole::kServiceCard &&
                          is_current(backlog.severe_report_time) &&
-                         backlog.samples.back().rate < kMaxUrgentRateFraction * healthy_rate;
+                         backlog.samples.front().rate < kMaxUrgentRateFraction * healthy_rate;
   return {to_duration(seconds - packet_count / expected_rate),
           to_duration(is_urgent ? urgent_seconds : 0), has_stall, busy_seconds / seconds,
           fmt::format("in {:.0f} ms it decided {:.0f}% of the packets that a healthy card does "
