@@ -288,9 +288,10 @@ bool ServiceLink::apply_replies(const RepliesHeader& header, std::span<const Ver
       handle_reply(packet, verdict);
     }
   };
-  // The first verdict stands for all. A branch for each would often be mispredicted.
+  // A branch for each verdict would often be mispredicted, unless nearly none is common.
   if (cancelled_count_ == 0 && !has_holds() && !verdicts.empty() &&
-      verdicts.front() == RequestBatch::kCommonVerdict) [[likely]] {
+      (verdicts.front() == RequestBatch::kCommonVerdict ||
+       verdicts.back() == RequestBatch::kCommonVerdict)) [[likely]] {
     pool.finish_common_packets(packets);
     visit_uncommon_verdicts(verdicts, [&](std::size_t index) {
       pool.reopen_packet(packets[index]);
