@@ -34,9 +34,12 @@ void FailureDetector::handle_message(NodeId sender, const proto::ControlMessage&
     }
   }
   for (const proto::Backlog& backlog : message.failure_report().backlogs()) {
+    // A distant host waits for all others, which would look like an overloaded cluster.
+    const bool is_credible =
+        !host_monitor_.was_cut_off(sender, now) && !host_monitor_.is_distant(sender, now);
     const Member* card = state_.find_member(backlog.node());
     if (member.is_reachable() && card != nullptr && card->role != MemberRole::kController &&
-        (!host_monitor_.was_cut_off(sender, now) || card->address.host == member.address.host)) {
+        (is_credible || card->address.host == member.address.host)) {
       backlogs_.record_report(sender, backlog, now);
     }
   }
