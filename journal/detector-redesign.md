@@ -14,7 +14,7 @@ and healthy cards still went on busy CPUs and under overload.
 |---|---|
 | **Stall allowance.** Each heartbeat says how late its sender's timer ran. Four times the delay that over a quarter of the members have had is added to the probe deadline of remote cards, to `max_stall`, and to the limits for links, heartbeats and slowness | Run queue waits per heartbeat, missed heartbeats, the successors' share of a CPU, the controller's long stall, and late replies without CPU waits. None of those covered a card of another host |
 | **Lost time.** A saturated card is slow when its heartbeats show it 300 ms behind healthy cards, or 150 ms if it has nearly stopped. A stall counts as two intervals at most, and never toward the shorter limit | Three rules for the rate, the load probes, and longer measurements for a sole interface card, starting cards, a saturated peer and a recent failover |
-| **Distance is a property of hosts.** The probes that find brief cuts carry their send time | Reference cards, response time medians, the distant reporter, and the rule for an unanswered load probe |
+| **Distance is a property of hosts.** The probes that find brief cuts carry their send time | Reference cards, response time medians, and the rule for an unanswered load probe |
 | **Overload is one state of the cluster,** with a start and an end condition | An extension time per card, two majority tests and the check that all have kept up |
 
 The sender measures the delay, because a cut also makes heartbeats arrive late, and a crash just after a cut must not wait. A card that is silent now has reported nothing, so two
@@ -38,6 +38,8 @@ for them too: 0 of 18.
 | A late heartbeat ends the measurement, as first committed | An independent test stopped a card or host for 70 to 160 ms at a time, with bursts of 3 to 20 ms. Up to 1.5 M saved packets failed, in 11 of 16 runs, and none with the old design. A card at a quarter of its speed has late heartbeats too, and went after up to 1 s. With stalls counted, no packet failed in 8 of 8 runs |
 | The stalls of one host of three raise the allowance | That host delayed its own failover by 500 ms. A second host must share them |
 | Any slow card may go | A healthy card that waited for a slow one's leases had nearly stopped, and went first in 3 of 12 seeds. Only the card that is furthest behind is judged |
+| A distant host's reports count, since no scenario needed that exception | `test_distant_host_is_failed_over_until_its_delay_ends` found no failover in 180 s, in 1 of 6 runs. The cause was not confirmed, but the old design had this symptom without the exception. It is back |
+| An overdue heartbeat counts as lost time | A card at a quarter of its speed went after 320 to 575 ms, but two stalls of 140 ms caused a failover in 9 of 14 tests |
 | A sample is dated by its arrival | Heartbeats that a cut had queued all counted as recent |
 | Overload is judged per candidate, and forgotten after a second | The windows of an overloaded network gathered at one card, which went after 3 s in 1 of 3 seeds |
 
@@ -52,7 +54,24 @@ one that becomes slow during such an overload stays, and `status` names it. The 
 
 A card must also be below 70% of what its failover leaves per card, which is 35% of the healthy rate with two cards and 64% with twelve.
 
+## Comparison
+
+| | Old | New |
+|---|---|---|
+| Lines in `src/controller/failure/` | 2,791 | 2,433 |
+| Of those, for slowness | 1,096 | 574, and about 40 for distance |
+| Failed tests of about 250: the scenarios for slowness, floods and busy CPUs, with three further seeds | 4. None failed a packet | 3. One failed 30 packets, in `slow_host_replaces_a_part_that_is_out_for_its_rate` |
+| Known issues among those scenarios that pass | | Half of each CPU (two tests), and a fifth of a CPU |
+
+Three of those scenarios have [longer limits](#cost) for the new design. So it is neither half of the code nor strictly better: the rules for silence and cuts are unchanged, because
+[nearly each is needed](detector-ablation.md#silence-and-cuts). In the one case with failed packets, an earlier trace showed a card at a tenth of its speed that was first suspected as silent.
+
+The delays of a rebalance on loaded links and of a failover onto saturated cards remain. In their scenarios the detector made no wrong suspicion: one had none and a delay of 63 ms, and the other only
+that of the paused card, and 96 ms.
+
 ## Cost
+
+A real link takes a longer path for a queue for about a second, so a distant host goes that much later unless its rate falls. Deducting only 30 ms again made a flooded host distant in 4 of 12 runs.
 
 A service card at a quarter of its speed goes after 500 ms, not 310, and its worst delay is 648 ms, not 446. The survivors then need longer for the backlog. No saved packet fails.
 A card that crashes while the others stall, or within a second of another host's failover, goes up to 500 ms later. A heartbeat has one more field, and the packet path is unchanged.
