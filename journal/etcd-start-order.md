@@ -22,6 +22,7 @@ With one old disk, an intact member has each committed entry, and so does the gr
 only after that quorum has committed an entry, and then both members have everything. The third catches up as any slow member does, or exits and is replaced.
 
 A restart of the member while another process of its directory runs skips the rule, because no disk is replaced under a running process.
+A tester started a card first with `card restart`, and the image then reverted a setting. So that command and `card add` refuse on a controller host where nothing runs.
 
 ## Options
 

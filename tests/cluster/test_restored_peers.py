@@ -146,6 +146,16 @@ def test_disk_image_does_not_vote_after_a_restart_of_crashed_processes(hosts):
     check_quorum_without(hosts, hosts[2])
 
 
+def test_rebooted_peer_starts_no_card_before_its_member_is_checked(hosts):
+    """A running process would count as proof that the disk is not an image."""
+    card_id = next(name for name in hosts[1].get_pids() if "service" in name).rpartition("-")[2]
+    hosts[1].cut_power()
+    for arguments in (("card", "restart", card_id), ("card", "add")):
+        assert "run `flowring restart --crashed`" in hosts[1].run_failing(*arguments)
+    finish_commands([hosts[1].start("restart", "--crashed")])
+    wait_until_started(hosts)
+
+
 @pytest.mark.parametrize("cut_index, restored_index", [(0, 1), (1, 0)])
 def test_disk_image_forms_no_quorum_with_a_host_that_was_cut_off(
         deployment, cut_index, restored_index):

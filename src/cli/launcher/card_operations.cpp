@@ -58,6 +58,15 @@ HostState load_compatible_host_state(const ClusterDirectory& directory) {
   return state;
 }
 
+/// defer_crashed_etcd_member() takes a running process as proof that the disk is not an old image,
+/// so a card must not be the first.
+void check_card_can_start(const ClusterDirectory& directory, const HostState& state) {
+  if (list_local_etcd_members(state).size() == 1 && directory.count_running_processes() == 0) {
+    throw std::runtime_error(
+        "no process of this controller host runs: run `flowring restart --crashed` first");
+  }
+}
+
 /// A forced removal spares a host's reachable cards if it also has unreachable ones, because those
 /// may be the cards of a replacement with the same name.
 std::set<CardId> list_selected_ids(const json& members, const CardSelection& selection,
@@ -333,6 +342,7 @@ bool is_known_as_removed(AdminClient& client, const DaemonConfig& daemon) {
 json add_cards(const ClusterDirectory& directory, CardCounts counts, double weight) {
   AdminClient client = directory.connect();
   HostState state = load_compatible_host_state(directory);
+  check_card_can_start(directory, state);
   copy_record_limit(client.get("/v1/capacity"), state);
   Launch launch(directory, state);
   launch.wait_until("a controller has checked the memory", [&] {
@@ -430,6 +440,7 @@ json restart_card(const ClusterDirectory& directory, CardId id) {
   const TimePoint start_time = Clock::now();
   AdminClient client = directory.connect();
   const HostState state = load_compatible_host_state(directory);
+  check_card_can_start(directory, state);
   const DaemonConfig daemon = find_local_daemon(directory, id);
   std::uint64_t drained_record_count = 0;
   FileDescriptor lock = prepare_card_stop(directory, {id}, [&] {
