@@ -35,6 +35,9 @@ The back-off had missed two other timeouts that such stalls exceed. The simulate
 A lease of 20 ms expired between time slices, and a held request costs five times a lookup. The existing extension needs every packet of four windows to be late, which a card with half of a CPU never has.
 Counting expired leases instead of late grants would not work: under light traffic they expire all the time.
 
+A failover waits for the extended lease, which at first had no bound but half of `max_stall_ms`. With `max_stall_ms=4000`, six stalls of 21 ms of a replica and then the isolation of the owner failed 1,332 saved packets in the simulator.
+Capped at a quarter of `max_hold_ms`, none failed, and the longest wait was 246 to 255 ms in four seeds. The leader does not know a lease's duration, so it counts no backlog of a successor as slowness for the extended one: 125 ms by default, in place of 20.
+
 On real processes, the setup above ran alternately on four CPUs that much other work shared too. Both versions have the new detector, but only the second allows for stalls on failed links.
 
 | Version | Packets/s, thousands | Timeouts | Suspicions |

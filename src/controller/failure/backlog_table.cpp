@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "cluster/extended_lease.h"
+
 namespace flowring {
 namespace {
 
@@ -76,7 +78,8 @@ void BacklogTable::record_heartbeat(const Member& card, const proto::CardStatist
 void BacklogTable::record_failover(const Member& card, TimePoint now) {
   for (auto& [node, record] : cards_) {
     if (state_.is_reachable(node) && get_part(*state_.find_member(node)) != get_part(card)) {
-      record.lease_end_time = now + state_.get_settings().lease_duration;
+      // The leader does not know whether the lease was extended.
+      record.lease_end_time = now + get_extended_lease_duration(state_.get_settings());
     }
   }
 }

@@ -17,7 +17,8 @@ namespace flowring {
 ///                       or get_max_late_time()                          300 ms
 ///
 /// A report comes up to T/4 late, and a rate up to one heartbeat_interval. The replicas answer one
-/// commit and at most `lease_duration` after the suspicion. Four terms lengthen the wait:
+/// commit and at most `lease_duration` after the suspicion, or get_extended_lease_duration() after
+/// recurring stalls. Four terms lengthen the wait:
 ///
 ///   Term                When                                              At most
 ///   Stall allowance     Many members stall, or a host applies a failover  heartbeat_timeout

@@ -3,6 +3,7 @@
 #include <cmath>
 #include <utility>
 
+#include "cluster/extended_lease.h"
 #include "cluster/overload_delay.h"
 
 namespace flowring {
@@ -40,8 +41,6 @@ constexpr double kMinCreationBurst = 128;
 constexpr Duration kCreationBurstDuration = std::chrono::milliseconds(500);
 
 constexpr std::uint32_t kMinStarvedWindowCount = 4;
-/// A failover waits for the lease, so it is extended only to `max_stall` over this divisor.
-constexpr int kExtendedLeaseDivisor = 2;
 
 }  // namespace
 
@@ -124,7 +123,7 @@ void BacklogMonitor::finish_window(TimePoint now) {
   const bool is_starved = delay > settings_.lease_duration;
   starved_window_count_ = is_starved ? starved_window_count_ + 1 : 0;
   min_lease_duration_ = starved_window_count_ >= kMinStarvedWindowCount
-                            ? settings_.max_stall / kExtendedLeaseDivisor
+                            ? get_extended_lease_duration(settings_)
                             : Duration{};
   const bool is_delayed =
       window.has_long_queue(kRefuseAllFactor * limit) && delay > kMinStandingDelay;

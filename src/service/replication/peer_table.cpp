@@ -4,6 +4,7 @@
 #include <limits>
 
 #include "base/check.h"
+#include "cluster/extended_lease.h"
 
 namespace flowring {
 namespace {
@@ -91,7 +92,7 @@ void PeerTable::request_lease(ServicePeer& peer, TimePoint now) {
   if (!peer.held_lease.is_requested()) {
     const Settings& settings = agent_.get_state().get_settings();
     const Duration min_duration = peer.held_lease.has_recurring_late_grants(now)
-                                      ? settings.max_stall / 2
+                                      ? get_extended_lease_duration(settings)
                                       : min_lease_duration_;
     peer.held_lease.start_request(std::max(settings.lease_duration, min_duration), now);
     renewal_deadlines_[peer.index] = peer.held_lease.get_renewal_deadline();

@@ -84,6 +84,25 @@ TEST_F(CpuContentionTest, host_that_crashes_while_all_cards_stall_is_failed_over
   check_suspected_host(host);
 }
 
+TEST_F(CpuContentionTest, extended_lease_of_an_isolated_card_fails_no_saved_packet) {
+  ClusterConfig config = LoadedCluster::make_config(1);
+  config.settings.max_stall = 4s;
+  Cluster& cluster = start_load(config, 0.1);
+  Process& card = cluster.get_member(2);
+  for (int index = 0; index < 6; ++index) {
+    cluster.get_member(3).stall_process(21ms);  // It has replicas of card 2.
+    environment_.run_for(40ms);
+  }
+  ASSERT_THAT(get_suspected_ids(), testing::IsEmpty());
+  cluster.network.add_cut([&](const Process& sender, const Process& receiver, Channel) {
+    return &sender == &card || &receiver == &card;
+  });
+  environment_.run_for(3s);
+  const LoadReport report = check_saved_packets(config.settings.max_hold / 4 + 50ms);
+  EXPECT_GT(report.max_saved_delay, 100ms) << "the stalls did not extend the lease";
+  EXPECT_THAT(get_suspected_ids(), testing::ElementsAre(2));
+}
+
 // See journal/bug-flood-on-congested-links-and-busy-cpus.md.
 TEST_F(CpuContentionTest, flood_on_congested_links_and_busy_cpus_fails_no_saved_packet) {
   const bool has_no_failure = holds_for_seeds(6, [&] {

@@ -82,22 +82,31 @@ class SlowPartTest : public ClusterFixture {
   std::map<CardId, proto::CardStatistics> totals_;
 };
 
-using SlowPartFailoverTest = ClusterFixture;
+/// The parameters are whether card 3's rate is low enough for the urgent limit, and whether the
+/// lease of 300 ms is an extended one.
+class SlowPartFailoverTest : public ClusterFixture,
+                             public testing::WithParamInterface<std::tuple<bool, bool>> {};
 
-TEST_F(SlowPartFailoverTest, wait_for_the_lease_of_a_silent_card_is_no_slowness) {
+INSTANTIATE_TEST_SUITE_P(RatesAndLeases, SlowPartFailoverTest,
+                         testing::Combine(testing::Bool(), testing::Bool()));
+
+TEST_P(SlowPartFailoverTest, wait_for_the_lease_of_a_silent_card_is_no_slowness) {
+  const auto [is_urgent, is_extended] = GetParam();
+  const double rate_fraction = is_urgent ? 0.1 : 0.2;
   TimePoint start_time = TimePoint::max();
-  // From then on, card 3 has a severe backlog, and decides a fifth of the others' packets.
+  // From then on, card 3 has a severe backlog, and decides `rate_fraction` of the others' packets.
   fill_card_statistics_ = [&](CardId card_id, CardStatistics& statistics) {
     const TimePoint now = network_.get_time();
     const double lost_seconds =
-        card_id == 3 ? 0.8 * to_seconds(now - std::min(now, start_time)) : 0;
+        card_id == 3 ? (1 - rate_fraction) * to_seconds(now - std::min(now, start_time)) : 0;
     statistics.busy_seconds = to_seconds(now.time_since_epoch()) / 10;
     statistics.packet_count =
         std::lround(10'000 * (to_seconds(now.time_since_epoch()) - lost_seconds));
   };
   start_cluster(6);
   ASSERT_EQ(run_command(SetSettingsCommand{{{"suspicion_timeout_ms", "400"},
-                                            {"lease_duration_ms", "300"},
+                                            {"lease_duration_ms", is_extended ? "20" : "300"},
+                                            {"max_stall_ms", is_extended ? "600" : "250"},
                                             {"max_hold_ms", "1500"}}})
                 .error_message,
             "");
@@ -115,8 +124,8 @@ TEST_F(SlowPartFailoverTest, wait_for_the_lease_of_a_silent_card_is_no_slowness)
   network_.run_for(300ms);
   start_time = network_.get_time();
   ASSERT_TRUE(run_until_suspected(2, 1s));
-  // The lease takes 300 ms, and the card then loses 300 ms in 375.
-  EXPECT_FALSE(run_until_suspected(3, 650ms));
+  // The lease takes 300 ms. The card then loses 300 ms in 375, or the urgent 150 ms in 167.
+  EXPECT_FALSE(run_until_suspected(3, is_urgent ? 440ms : 650ms));
   EXPECT_TRUE(run_until_suspected(3, 200ms));
 }
 
