@@ -54,6 +54,9 @@ MUTATIONS = {
         "service/datapath/short_path.h", "output_commit_.await_sole_replica(header, origin.target, "
         "origin.ring_version, decision.verdict); return kDeferredReply;",
         "return decision.verdict;"),
+    "output_commit_of_updates": Edit(
+        "service/datapath/short_path.h", "output_commit_.await_sole_replica(header, packet.target, "
+        "packet.ring_version, verdict); return kDeferredReply;", "return verdict;"),
     "output_commit_of_reads": Edit(
         "service/replication/output_commit.h", "RecordValue::kDirtyFlag) != 0 &&",
         "RecordValue::kDirtyFlag) != 0 && false &&"),
@@ -257,6 +260,8 @@ MUTATIONS = {
     "lease_for_late_grants": Edit(
         "service/replication/peer_table.cpp", "peer.held_lease.has_recurring_late_grants(now)",
         "false"),
+    "extended_lease_limit": Edit(
+        "cluster/extended_lease.h", "settings.max_hold / 4", "settings.max_stall"),
     "overload_guard": Edit(
         "controller/failure/slow_part.cpp", "backlogs.is_overloaded() ||", "false ||"),
     "links_after_a_cut": Edit(
