@@ -71,7 +71,8 @@ bool may_have_found_number(const Flow& flow, const Operation& reset, const Opera
 /// Returns true for a segment whose number a concurrent RST of another ingress may have found, if
 /// the connection may then have ended, so that its second attempt would be dropped or misapplied.
 bool may_have_verified_reset(const Flow& flow, const Operation& operation,
-                             const Periods& policy_denials, Duration max_hold) {
+                             const Periods& policy_loads, const Periods& policy_denials,
+                             Duration max_hold) {
   if (flow.type != FlowType::kTcp || !is_segment(operation)) {
     return false;
   }
@@ -86,7 +87,8 @@ bool may_have_verified_reset(const Flow& flow, const Operation& operation,
            reset.end_time >= start_time && reset.verdict != kDropUnknown &&
            may_have_found_number(flow, reset, operation) &&
            (std::ranges::any_of(flow.operations, may_follow_reset) ||
-            policy_denials.has_overlap(reset_time, operation.end_time));
+            (policy_loads.has_overlap(start_time, operation.end_time) &&
+             policy_denials.has_overlap(reset_time, operation.end_time)));
   });
 }
 
@@ -99,7 +101,7 @@ bool is_permitted_timeout(const Flow& flow, const Operation& operation,
       !operation.is_resent) {
     return false;
   }
-  if (may_have_verified_reset(flow, operation, policy_denials, max_hold)) {
+  if (may_have_verified_reset(flow, operation, policy_loads, policy_denials, max_hold)) {
     return true;
   }
   // An interface card reports any refusal for `max_hold`, and an owner remembers that for as long,

@@ -101,6 +101,7 @@ TEST_F(PermittedTimeoutTest, reset_counts_with_a_policy_load_only_if_that_denies
   Periods periods;
   periods.set_condition(true, environment_.get_time());
   EXPECT_FALSE(is_permitted({reset_}, periods));
+  EXPECT_FALSE(is_permitted({reset_}, {}, periods));
   EXPECT_TRUE(is_permitted({reset_}, periods, periods));
 }
 
