@@ -42,7 +42,7 @@ A tester started a card first with `card restart`, and the image then reverted a
 - **A start with two hosts.** By the argument above it is never provably safe, so it takes `restart --without-peer`. That command also does the forced removal that a lost host needed before.
 - **An image beside a running host that was cut off.** host1 is cut off and keeps running; host2 and host3 confirm a change; every process that has it stops; the link returns; and host2 returns
   with an image before host3. host1 and host2 have exactly the inputs of a power loss of host2 and host3 at the time of the cut. There, cards still serve and need failovers, so the quorum must return without host3
-  (`test_two_peers_regain_the_quorum_of_a_running_cluster`). If any reachable card has the change, the controller restores the store from it.
+  (it now takes `--without-peer`: `test_without_peer_restores_the_quorum_of_a_running_cluster`). If any reachable card has the change, the controller restores the store from it.
 
 ## Cost
 

@@ -247,6 +247,7 @@ def test_one_command_continues_a_start_without_the_first_host(hosts, stop):
     # Cards that were failed over stay members.
     wait_until(lambda: [card["state"] for card in hosts[2].get_status()["service_cards"]
                         if card["state"] != "dead"] == ["active"] * 4)
+    hosts[2].wait_until_balanced()
     create_connections(hosts[2], range(1000, 1005))
     start_units(hosts[:1])
     assert count_connections(hosts[0]) == 5
@@ -269,7 +270,7 @@ def test_override_ends_with_a_killed_command(hosts):
     assert get_setting(hosts[0]) == 22
 
 
-def test_two_peers_regain_the_quorum_of_a_running_cluster(tmp_path):
+def test_without_peer_restores_the_quorum_of_a_running_cluster(tmp_path):
     with contextlib.ExitStack() as cleanup:
         deployment = UnitDeployment(tmp_path, cleanup, "etcd")
         start_without_total_card_count(deployment)
