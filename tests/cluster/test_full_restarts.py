@@ -16,7 +16,7 @@ from test_host_restarts import (
     count_connections, create_connections, start_without_total_card_count, wait_until_rejoined)
 from unit_hosts import (
     UnitDeployment, finish_commands, list_identities, start_units, uses_etcd,
-    wait_for_background_reason, wait_for_reason)
+    wait_for_background_reason, wait_for_reason, wait_for_stderr_line)
 
 
 @pytest.fixture(params=["sqlite"])
@@ -177,7 +177,7 @@ def test_host_with_an_empty_disk_waits_for_the_etcd_quorum(deployment):
     cut_all_power(deployment)
     third_host.replace_disk()
     commands = [first_host.start_unit(), third_host.start_unit()]
-    assert any("etcd-3 has no data" in line for line in commands[1].stderr)
+    wait_for_stderr_line(commands[1], "etcd-3 has no data")
     finish_commands([second_host.start_unit(), *commands])
     assert count_cards_by_host(deployment) == [3, 3, 3]
     assert third_host.run_json("settings", "show")["unconfirmed_quota_percent"] == 21

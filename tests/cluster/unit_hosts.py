@@ -6,6 +6,7 @@ import select
 import shutil
 import signal
 import subprocess
+import threading
 
 import pytest
 
@@ -76,9 +77,19 @@ def start_units(hosts):
     finish_commands([host.start_unit() for host in hosts])
 
 
+def wait_for_stderr_line(command, text, prefix=""):
+    """Kills the command and fails if it prints no such line within COMMAND_TIMEOUT_S."""
+    timer = threading.Timer(COMMAND_TIMEOUT_S, command.kill)
+    timer.start()
+    try:
+        assert any(line.startswith(prefix) and text in line for line in command.stderr), text
+    finally:
+        timer.cancel()
+
+
 def wait_for_reason(command, text):
     """Returns once the waiting command has printed a reason with `text`."""
-    assert any(line.startswith("waiting: ") and text in line for line in command.stderr)
+    wait_for_stderr_line(command, text, prefix="waiting: ")
 
 
 def wait_for_background_reason(host, text):
