@@ -1,5 +1,5 @@
-// Known delays at 70% of the peak rate. See journal/bug-rebalance-exceeds-delay-limit.md and
-// journal/bug-failover-exceeds-delay-limit.md.
+// Known delays at about 70% of the peak rate, or 60% for the removals on loaded links. See
+// journal/bug-rebalance-exceeds-delay-limit.md and journal/bug-failover-exceeds-delay-limit.md.
 
 #include "simulation/scenarios/loaded_scenario.h"
 #include "support/known_issue.h"
@@ -52,6 +52,20 @@ class DelayIssueTest : public LoadedScenario {
  private:
   bool is_removed_ = false;
 };
+
+// See journal/steering-speed.md.
+TEST_F(DelayIssueTest, loaded_links_delay_saved_packets_by_at_most_25_ms_without_an_event) {
+  const bool is_within_limit = holds_for_seeds(12, [&] {
+    ClusterConfig config = LoadedCluster::make_config(6);
+    config.network.host_bytes_per_second = 2e6;
+    config.cpu_costs.record_scale = LoadedCluster::kScale;
+    config.record_limits = {100'000'000};
+    start_load(config, 0.7, 1000);
+    environment_.run_for(500ms);
+    return take_report().max_saved_delay <= 25ms;
+  });
+  EXPECT_KNOWN_ISSUE(EXPECT_TRUE(is_within_limit));
+}
 
 TEST_F(DelayIssueTest, removal_on_loaded_links_delays_saved_packets_by_at_most_50_ms) {
   const bool is_within_limit = holds_for_seeds(4, [&] {
