@@ -257,14 +257,16 @@ void CardDirectory::handle_peer_event(const PeerEvent& event, TimePoint now) {
 }
 
 void CardDirectory::process_tick(Duration elapsed, bool has_embedded_route, TimePoint now) {
-  stall_allowance_ -= std::min(stall_allowance_, elapsed / kStallDecayDivisor);
+  for (Duration* allowance : {&stall_allowance_, &longest_stall_.allowance}) {
+    *allowance -= std::min(*allowance, elapsed / kStallDecayDivisor);
+  }
   bool has_change = false;
   for (const auto& [node_id, session] : sessions_) {
     const Duration allowance =
         2 * session->process_tick(elapsed, stall_allowance_) - view_.suspicion_timeout;
     // A longer silence was a failure.
     if (allowance <= view_.max_hold / kMaxStallAllowanceDivisor) {
-      stall_allowance_ = std::max(stall_allowance_, allowance);
+      record_stall({node_id, allowance});
     }
     has_change |= session->is_overdue() || session->is_closing() ||
                   (session->is_unresponsive() &&
@@ -281,6 +283,17 @@ void CardDirectory::process_tick(Duration elapsed, bool has_embedded_route, Time
   // An overdue card becomes usable again by answering, which the next tick notices here.
   if (std::exchange(had_route_change_, has_change) || has_change) {
     update_routes();
+  }
+}
+
+/// The stalls of one card raise no allowance, because the other cards can take its packets.
+void CardDirectory::record_stall(const Stall& stall) {
+  if (stall.card != longest_stall_.card) {
+    const Duration allowance = std::min(stall.allowance, longest_stall_.allowance);
+    stall_allowance_ = std::max(stall_allowance_, allowance);
+  }
+  if (stall.allowance > longest_stall_.allowance) {
+    longest_stall_ = stall;
   }
 }
 

@@ -96,6 +96,12 @@ class CardDirectory {
     DevicePathStatus status;
   };
 
+  struct Stall {
+    NodeId card = kNoNode;
+    /// The addition to the suspicion timeout that would cover twice this stall.
+    Duration allowance{};
+  };
+
   TimePoint send_session_requests(TimePoint now);
   void send_device_path_requests(TimePoint now);
   CardSession& add_session(NodeId node_id);
@@ -103,6 +109,7 @@ class CardDirectory {
   void abandon_session(const CardSession& session, TimePoint now);
   void replace_view(const ClusterView& view, TimePoint now);
   bool close_retired_sessions(TimePoint now);
+  void record_stall(const Stall& stall);
   bool should_abandon(const CardSession& session, bool has_embedded_route) const;
   std::vector<CardSession*> find_best_sessions() const;
   void update_routes();
@@ -121,9 +128,10 @@ class CardDirectory {
   /// One per available card, and at least one.
   std::vector<CardSession*> routes_{nullptr};
   std::uint32_t last_session_id_ = 0;
-  /// Lengthens the wait for a silent card to twice the recent stalls of any card. If all stall in
+  /// Lengthens the wait for a silent card to twice the recent stalls of two cards. If all stall in
   /// turn, a fixed timeout would end each attempt of a packet before its verdict.
   Duration stall_allowance_{};
+  Stall longest_stall_;
   bool has_missing_card_ = true;
   bool had_route_change_ = false;
   bool needs_hello_ = false;

@@ -182,6 +182,51 @@ TEST_F(ClientCoreTest, silent_card_is_replaced_and_used_again_after_it_recovers)
   EXPECT_THAT(results, ElementsAre(Pair(0, kAccept)));
 }
 
+class StallingCardTest : public ClientCoreTest {
+ protected:
+  /// `card` is silent for 130 ms, while the other card answers everything.
+  void stall_card(NodeId card) {
+    const NodeId other_card = card == kCardA ? kCardB : kCardA;
+    submit_packet(card - kCardA, next_packet_id_++);
+    for (const TimePoint end_time = now + 130ms; now < end_time; run_for(5ms)) {
+      answer_packets(other_card, receive_packets(other_card), kAccept);
+    }
+    for (const TimePoint end_time = now + 20ms; now < end_time; run_for(5ms)) {
+      answer_packets(card, receive_packets(card), kAccept);
+    }
+  }
+
+  /// Returns the time until a packet moves from the silent kCardA to kCardB.
+  Duration measure_failover_time() {
+    const TimePoint start_time = now;
+    submit_packet(0, next_packet_id_++);
+    EXPECT_THAT(receive_packets(kCardA), SizeIs(1));
+    while (receive_packets(kCardB).empty() && now < start_time + 1s) {
+      run_for(1ms);
+    }
+    return now - start_time;
+  }
+
+  std::uint32_t next_packet_id_ = 0;
+};
+
+TEST_F(StallingCardTest, stalls_of_one_card_delay_no_failover) {
+  stall_card(kCardA);
+  stall_card(kCardA);
+  EXPECT_LE(measure_failover_time(), 30ms);
+}
+
+TEST_F(StallingCardTest, stall_of_another_card_delays_no_failover) {
+  stall_card(kCardB);
+  EXPECT_LE(measure_failover_time(), 30ms);
+}
+
+TEST_F(StallingCardTest, stalls_of_two_cards_lengthen_the_timeout) {
+  stall_card(kCardA);
+  stall_card(kCardB);
+  EXPECT_GT(measure_failover_time(), 130ms);
+}
+
 TEST_F(ClientCoreTest, keep_alives_and_own_stalls_cause_no_failover) {
   submit_packet(0, 0);
   receive_packets(kCardA);
