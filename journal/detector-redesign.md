@@ -39,6 +39,9 @@ for them too: 0 of 18.
 | The stalls of one host of three raise the allowance | That host delayed its own failover by 500 ms. A second host must share them |
 | Any slow card may go | A healthy card that waited for a slow one's leases had nearly stopped, and went first in 3 of 12 seeds. Only the card that is furthest behind is judged |
 | A distant host's reports count, since no scenario needed that exception | `test_distant_host_is_failed_over_until_its_delay_ends` found no failover in 180 s, in 1 of 6 runs. The cause was not confirmed, but the old design had this symptom without the exception. It is back |
+| An interface card is saturated only if it is busy or its link is congested | One that was paused for 60 to 120 ms at a time seemed idle and stayed, and 0.3 to 1.3 M saved packets failed. The simulator had missed it, because its stalls count as waits for a CPU |
+| A late heartbeat also shows that it is saturated | Pauses of 60 and 100 ms rarely make one late enough: the card went after 1.3 and 1.4 s, and packets failed. A rate below an eighth of the healthy rate counts too |
+| The stall of any interface card raises the client's allowance | After one stall of 130 ms, the client left the next silent card after 246 ms, with a timeout of 24 ms. It now takes the shorter stall of two cards |
 | An overdue heartbeat counts as lost time | A card at a quarter of its speed went after 320 to 575 ms, but two stalls of 140 ms caused a failover in 9 of 14 tests |
 | A sample is dated by its arrival | Heartbeats that a cut had queued all counted as recent |
 | Overload is judged per candidate, and forgotten after a second | The windows of an overloaded network gathered at one card, which went after 3 s in 1 of 3 seeds |

@@ -120,34 +120,46 @@ TEST_P(DistantHostTest, distant_host_returns_only_when_its_delay_has_ended) {
   wait_for_suspicion(GetParam(), false);
 }
 
-/// The parameters are the host count, and the milliseconds of each stall and of each burst.
+/// The parameters are the host count, the throttled card, and the milliseconds of each stall and of
+/// each burst. With several hosts, a service card's whole host is throttled.
 class ThrottledPartTest : public SlowPartTest,
-                          public testing::WithParamInterface<std::tuple<int, int, int>> {};
+                          public testing::WithParamInterface<std::tuple<int, CardId, int, int>> {};
 
 // As under a CPU quota. Most heartbeats are late, but no stall causes a suspicion.
 TEST_P(ThrottledPartTest, part_that_runs_in_short_bursts_loses_its_load) {
-  const auto [host_count, stall_ms, burst_ms] = GetParam();
+  const auto [host_count, card_id, stall_ms, burst_ms] = GetParam();
   ClusterConfig config = LoadedCluster::make_config(host_count);
   config.settings.suspicion_timeout = 200ms;
   config.settings.lease_duration = 160ms;
   Cluster& cluster = start_load(config, 0.2);
-  const Process& card = cluster.get_member(2);
+  const Process& card = cluster.get_member(card_id);
+  const bool is_host_throttled = host_count > 1 && card_id < kFirstInterfaceCardId;
   for (Process* member : cluster.list_live_members()) {
-    const bool is_throttled = host_count == 1 ? member == &card : &member->host == &card.host;
+    const bool is_throttled = is_host_throttled ? &member->host == &card.host : member == &card;
     for (Duration delay{}; is_throttled && delay < 3s; delay += (stall_ms + burst_ms) * 1ms) {
-      environment_.schedule_event(
-          delay, [member, duration = stall_ms * 1ms] { member->stall_process(duration); });
+      if (card_id < kFirstInterfaceCardId) {
+        environment_.schedule_event(
+            delay, [member, duration = stall_ms * 1ms] { member->stall_process(duration); });
+      } else {
+        // A pause is not reported as a wait for a CPU, so the card seems idle.
+        environment_.schedule_event(delay, [member] { member->pause_process(); });
+        environment_.schedule_event(delay + stall_ms * 1ms, [member] { member->resume_process(); });
+      }
     }
   }
-  EXPECT_LE(wait_for_suspicion(2, true, 3s), 1s);
+  EXPECT_LE(wait_for_suspicion(card_id, true, 3s), 1s);
   environment_.run_for(1500ms);
-  check_saved_packets(1s, host_count == 1 ? "" : card.address.host);
+  check_saved_packets(1s, is_host_throttled ? card.address.host : "");
   check_suspected_host(card.address.host);
 }
 
 INSTANTIATE_TEST_SUITE_P(Patterns, ThrottledPartTest,
-                         testing::Values(std::tuple(1, 120, 4), std::tuple(1, 70, 3),
-                                         std::tuple(3, 120, 4), std::tuple(3, 160, 20)));
+                         testing::Values(std::tuple(1, 2, 120, 4), std::tuple(1, 2, 70, 3),
+                                         std::tuple(3, 2, 120, 4), std::tuple(3, 2, 160, 20),
+                                         std::tuple(1, kFirstInterfaceCardId, 120, 2),
+                                         std::tuple(3, kFirstInterfaceCardId + 1, 120, 2),
+                                         std::tuple(3, kFirstInterfaceCardId + 1, 60, 1),
+                                         std::tuple(3, kFirstInterfaceCardId + 1, 100, 3)));
 
 TEST_F(SlowPartTest, host_whose_inbound_link_nearly_stops_loses_its_load) {
   Process& card = start_load(LoadedCluster::make_config(6), 0.3).get_member(2);
