@@ -91,7 +91,32 @@ The median request took 0.26 ms and the slowest 1% 33 ms, against 0.27 and 21 ms
 **Both runs refused new connections** (709,614 and 349,346), so their rates are not results. The two runs of 09ed483 refused none. In an earlier pair, the host withheld
 250 and 600 CPU seconds. 09ed483 then carried 71 M packets/s and refused 374,556 connections, and c3218777 was stopped after 170 s without a report; its phase is unknown.
 
-## What follows
+## With the short write path and faster steering (87edd3fa, three runs)
+
+`--warm-up 5 --duration 5` on another guest of the same kind, not alternated with an older commit. The limits are those above. The host withheld 32 CPU seconds in the first
+round, whose embedded run **timed out 16,707 packets and does not count.** That run also touched the guest's memory first. No other packet failed or was refused.
+
+| Layout | Phase | Took | Limit | 50%, 90%, last card in the second run, s | Service cards: % computing, links, kernel, CPU wait | Worst delay, ms | The last tenth's work |
+|---|---|---|---|---|---|---|---|
+| 21 + 9 embedded | Open | 28.1, 12.6, 12.1 s | 3.2 s | 12.5, 12.5, 12.5 | 75, 20, 3, 3 | | No tail |
+| | Steady load | 179, 217, 235 M packets/s | 580 M | All at once | 76, 22, 2, 0 | 35, 44, 42 | No tail |
+| | Add a card; 16, 27, 27 M copies | 15.7, 7.2, 10.1 s | 0.9 s | 6.0, 6.9, 7.2 | 74, 23, 2, 1 | 97, 54, 57 | 0.8, 0.9, 1.4 times the mean |
+| | Crash; 16 M copies | 2.2, 2.2, 2.4 s | 0.05 s | 1.0, 1.9, 2.2 | 78, 20, 2, 0 | 70, 46, 104 | 0.8, 1.5, 1.2 |
+| | Probe | 1.3, 1.1, 1.2 s | 0.35 s | All at once | 56, 42, 2, 0 | | No tail |
+| 48 + 12 chassis | Open | 15.3, 14.3, 14.3 s | 3.4 s | 14.3, 14.3, 14.3 | 31, 4, 3, 62 | | No tail |
+| | Steady load | 125, 109, 146 M packets/s | 450 M | All at once | 28, 6, 3, 63 | 11, 12, 11 | No tail |
+| | Add a card; 7.3 M copies | 6.8, 7.3, 17.6 s | 0.43 s | 5.1, 7.2, 7.3 | 28, 6, 3, 64 | 17, 13, 12 | 1.6, 0.7, 1.0 |
+| | Crash; 7.5 M copies | 1.1, 1.2, 1.6 s | 0.02 s | 1.1, 1.3, 1.3 | 29, 6, 3, 62 | 23, 30, 25 | 1.5, 0.6, 1.1 |
+| | Probe | 1.6, 1.5, 1.3 s | 0.42 s | All at once | 20, 9, 8, 63 | | No tail |
+
+Embedded, the median request took 0.3 ms, and the slowest 1% 5.3, 2.2 and 9.6 ms. On the chassis they took 0.8 and 3.0 ms.
+
+- The embedded layout is now 2.5 to 3.2 times from the limit, and the chassis 3 to 4 times. Embedded workers compute for 90% of their time and service cards for 75%, so both are busy.
+- What stands in the way: [page walks](lookup-page-walks.md) in lookups, which are 37% of a saturated card; the [write's](short-write-path.md) and the [replica's](replication-speed.md) cache misses; and [steering](steering-speed.md).
+- **An addition to the chassis has become slower:** 7 to 18 s, against 3 to 4 s before. Not analysed.
+- Two embedded additions copied 1.8 times their share of 15 M. In one pair of runs on a starved host, an addition copied 15.5 M without load shifts and 16.2 M with them, which decides nothing.
+
+## What followed from the runs up to e52a7305
 
 - **The cards are busy, so each needs less to do.** Every card core is occupied, and only the embedded repair has a tail. Links and polling take a seventh to a fifth of the service cards' CPU time, and the disk none.
 - **Removing the sequencer moved the bottleneck from the clients to the cards.** The workers computed for 90% of their time and now for half of it. The median rate is 1.4 to 1.5 times a8a21a4's.
