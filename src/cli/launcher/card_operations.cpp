@@ -537,15 +537,23 @@ std::size_t restart_without_peer(const ClusterDirectory& directory, const std::s
     watcher.update_report();
     return !watcher.get_report().cluster_id.empty();
   });
-  CardSelection selection;
-  for (const json& member : watcher.connect().call_any_controller("/v1/members")) {
-    // No start waits for a card that was failed over.
-    if (member.at("ip_address") == ip_address && member.at("role") != "controller" &&
-        !member.at("dead").get<bool>()) {
-      selection.host = member.at("host");
+  // A new start restarts the controllers with their stored ids, which can interrupt any request.
+  std::size_t removed_count = 0;
+  launch.wait_until("the cards at address=" + ip_address + " are removed", [&] {
+    CardSelection selection;
+    for (const json& member : watcher.connect().call_any_controller("/v1/members")) {
+      // No start waits for a card that was failed over.
+      if (member.at("ip_address") == ip_address && member.at("role") != "controller" &&
+          !member.at("dead").get<bool>()) {
+        selection.host = member.at("host");
+      }
     }
-  }
-  return selection.host.empty() ? 0 : remove_cards(directory, selection, true).at("ids").size();
+    if (!selection.host.empty()) {
+      removed_count = remove_cards(directory, selection, true).at("ids").size();
+    }
+    return true;
+  });
+  return removed_count;
 }
 
 std::size_t restart_host(const ClusterDirectory& directory) {
