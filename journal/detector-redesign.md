@@ -77,6 +77,8 @@ that of the paused card, and 96 ms.
 A real link takes a longer path for a queue for about a second, so a distant host goes that much later unless its rate falls. Deducting only 30 ms again made a flooded host distant in 4 of 12 runs.
 
 A service card at a quarter of its speed goes after 500 ms, not 310, and its worst delay is 648 ms, not 446. The survivors then need longer for the backlog. No saved packet fails.
+With real processes, an interface card that ran in short bursts failed no packet in 11 of 13 runs, and in 10 of 10 with the old design. In the other two it stayed, and 26,000 and 600,000 packets failed.
+The shared machine then had a load average over 110 on 32 CPUs, and the old design did not run beside those two. The cause is not known.
 A card that crashes while the others stall, or within a second of another host's failover, goes up to 500 ms later. A heartbeat has one more field, and the packet path is unchanged.
 
 `experiments/old_detector/` has the files that were replaced.
