@@ -5,6 +5,7 @@
 #include <future>
 #include <nlohmann/json.hpp>
 
+#include "admin/admin_client.h"
 #include "admin/admin_routes.h"
 #include "admin/monitoring/monitoring_routes.h"
 #include "policy/policy_source.h"
@@ -12,8 +13,10 @@
 namespace flowring {
 namespace {
 
-HttpResponse make_error_response(int status, const std::string& message) {
-  HttpResponse response = make_json_response({{"error", message}});
+HttpResponse make_error_response(int status, const std::string& message,
+                                 nlohmann::json content = {}) {
+  content["error"] = message;
+  HttpResponse response = make_json_response(content);
   response.status = status;
   if (status == kHttpUnauthorized) response.headers["WWW-Authenticate"] = "Bearer";
   return response;
@@ -36,7 +39,27 @@ bool is_trusted(const ClusterKey& key, const HttpRequest& request) {
          std::max(get_required_access_level(request), AccessLevel::kMonitoring);
 }
 
-HttpResponse handle_request(const ClusterKey& key, const HttpRoutes& routes,
+/// Adds the leader's address to an error that a controller reports because it does not lead.
+HttpResponse run_route(const HttpRoutes::mapped_type& handler, AdminBackend& backend,
+                       const HttpRequest& request) {
+  try {
+    return handler(request);
+  } catch (const HttpError& error) {
+    nlohmann::json content;
+    if (error.get_status() == kHttpUnavailable) {
+      backend.read_controller([&](const Controller& controller) {
+        const ClusterState& state = controller.get_state();
+        const Member* leader = state.find_member(state.get_leader());
+        if (leader != nullptr && !controller.is_leader()) {
+          content["leader_url"] = format_admin_url(leader->address);
+        }
+      });
+    }
+    return make_error_response(error.get_status(), error.what(), std::move(content));
+  }
+}
+
+HttpResponse handle_request(const ClusterKey& key, const HttpRoutes& routes, AdminBackend& backend,
                             const HttpRequest& request) {
   if (get_granted_access_level(key, request) < get_required_access_level(request)) {
     return make_error_response(kHttpUnauthorized,
@@ -45,9 +68,7 @@ HttpResponse handle_request(const ClusterKey& key, const HttpRoutes& routes,
   const std::string route = request.method + " " + request.path;
   if (!routes.contains(route)) return make_error_response(kHttpNotFound, "unknown route " + route);
   try {
-    return routes.at(route)(request);
-  } catch (const HttpError& error) {
-    return make_error_response(error.get_status(), error.what());
+    return run_route(routes.at(route), backend, request);
   } catch (const PolicyError& error) {
     return make_error_response(kHttpBadRequest, error.what());
   } catch (const nlohmann::json::exception& error) {
@@ -74,7 +95,8 @@ HttpServer start_admin_server(const NodeAddress& address, const ClusterKey& key,
   add_admin_routes(routes, backend);
   add_monitoring_routes(routes, backend);
   config.is_trusted = std::bind_front(is_trusted, key);
-  config.handle_request = std::bind_front(handle_request, key, std::move(routes));
+  config.handle_request =
+      std::bind_front(handle_request, key, std::move(routes), std::ref(backend));
   return HttpServer(std::move(config));
 }
 

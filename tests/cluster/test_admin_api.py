@@ -12,6 +12,8 @@ import sys
 
 import pytest
 
+from cluster import wait_until
+
 HEADER_CLIENT_SCRIPT = """
 import http.client, ssl, sys
 context = ssl.create_default_context(cafile=sys.argv[1])
@@ -99,6 +101,27 @@ def test_server_compresses_and_reports_unknown_routes_and_oversized_bodies(clust
     assert b"flowring_store_available 1" in gzip.decompress(response.read())
     assert get_response("GET", "/v1/missing", {}).status == 404
     assert get_response("POST", "/v1/policy", {"Content-Length": 1 << 40}).status == 413
+
+
+def test_follower_names_the_leader(start_cluster):
+    cluster = start_cluster("--metadata-store", "etcd")
+    token = cluster.run("key", "token").stdout.strip()
+    endpoints = ["{ip_address}:{port}".format(**controller)
+                 for controller in cluster.get_host_state()["controllers"]]
+
+    def get_responses(path):
+        return {f"http://{endpoint}": send_request(
+            http.client.HTTPConnection(endpoint), "GET", path, token=token)
+            for endpoint in endpoints}
+
+    # A controller that has not read the log yet answers with its own status.
+    wait_until(lambda: sorted(
+        status for status, _ in get_responses("/v1/status").values()) == [200, 503, 503])
+    for path in ("/v1/status", "/dashboard/data"):
+        responses = get_responses(path)
+        [leader_url] = [url for url, (status, _) in responses.items() if status == 200]
+        del responses[leader_url]
+        assert [body.get("leader_url") for _, body in responses.values()] == [leader_url] * 2
 
 
 def test_etcd_needs_a_certificate_of_its_cluster(start_cluster):

@@ -5,7 +5,6 @@
 #include <mutex>
 #include <nlohmann/json.hpp>
 
-#include "admin/admin_client.h"
 #include "admin/admin_routes.h"
 #include "admin/http_error.h"
 #include "admin/monitoring/dashboard_json.h"
@@ -81,20 +80,14 @@ HttpResponse make_sample_response(std::string content, const char* content_type)
           .body = std::move(content)};
 }
 
-HttpResponse make_follower_response(AdminBackend& backend) {
-  nlohmann::json content;
+[[noreturn]] void throw_follower_error(AdminBackend& backend) {
+  std::string problem;
   backend.read_controller([&](const Controller& controller) {
-    const std::string problem = controller.describe_store_problem(Clock::now());
-    content["error"] = "this controller is not the leader" +
-                       (problem.empty() ? "" : "; its metadata store has a problem: " + problem);
-    const ClusterState& state = controller.get_state();
-    if (const Member* leader = state.find_member(state.get_leader())) {
-      content["leader_url"] = format_admin_url(leader->address);
-    }
+    problem = controller.describe_store_problem(Clock::now());
   });
-  HttpResponse response = make_json_response(content);
-  response.status = kHttpUnavailable;
-  return response;
+  throw HttpError(kHttpUnavailable,
+                  "this controller is not the leader" +
+                      (problem.empty() ? "" : "; its metadata store has a problem: " + problem));
 }
 
 HttpResponse make_file_response(const StaticFile& file) {
@@ -128,7 +121,7 @@ void add_monitoring_routes(HttpRoutes& routes, AdminBackend& backend) {
   };
   routes[method + kDashboardDataPath] = [collector, &backend](const HttpRequest& request) {
     const std::optional<ClusterSample> sample = collector->collect_sample(request);
-    if (!sample) return make_follower_response(backend);
+    if (!sample) throw_follower_error(backend);
     return make_sample_response(format_dashboard_json(*sample), "application/json");
   };
   for (const StaticFile& file : kStaticFiles) {
