@@ -10,6 +10,7 @@ A review compared the bridge and the launcher with the sources of Linux, DPDK 22
 | Before Linux 6.2, `virtio_net_hdr_from_skb()` has no type for UDP segmentation, so a packet socket discards such frames | See below | The loss is **read**. The test runs under `setarch --uname-2.6`, and shows that no combined frame arrives |
 | libxdp needs a lock directory for a device's second queue, and the unit could create none | `RuntimeDirectory=xdp`, preserved because instances share it | Tested with the unit's mounts imitated, not under systemd |
 | etcd's peer transport obeys `https_proxy` | The launcher's processes get no proxy variables | Reproduced and tested |
+| i40e offers no `RTE_ETH_RSS_IPV6`, so an X710 was limited to one queue | Eight flow rules make it hash the source address alone. They use `RTE_ETH_RSS_IPV4` and `RTE_ETH_RSS_IPV6`, because the SCTP types would also hash the verification tag. If the device refuses one, the bridge does not start with several queues | **Read** (`i40e_hash.c` of 22.11.11). A unit test covers the list of rules |
 | mlx5 keeps its kernel driver and uses `/dev/infiniband` | The unit allows that, and the manual says so | **Read** |
 
 Zero-copy would need page-aligned buffers of 4,096 bytes, or huge pages. It had never run in any test, so copy mode loses nothing that was known to work.

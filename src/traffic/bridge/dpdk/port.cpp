@@ -20,7 +20,20 @@ constexpr std::uint16_t kDescriptorCount = Port::kBufferCountPerQueue / 2;
 /// A fragment has no ports, so a hash of those would separate it from its connection's packets.
 bool can_hash_only_addresses(const rte_eth_dev_info& info) {
   constexpr std::uint64_t kAddressFields = RTE_ETH_RSS_IPV4 | RTE_ETH_RSS_IPV6;
-  return (info.flow_type_rss_offloads & kAddressFields) == kAddressFields;
+  return (info.flow_type_rss_offloads & kAddressFields) == kAddressFields ||
+         !make_hash_rules(info.driver_name).empty();
+}
+
+bool install_hash_rule(std::uint16_t port_id, const HashRule& rule) {
+  rte_flow_attr attributes{};
+  attributes.ingress = 1;
+  rte_flow_action_rss hash{};
+  hash.types = rule.hashed_fields;
+  const std::array<rte_flow_action, 2> actions = {
+      {{RTE_FLOW_ACTION_TYPE_RSS, &hash}, {RTE_FLOW_ACTION_TYPE_END, nullptr}}};
+  rte_flow_error error{};
+  return rte_flow_create(port_id, &attributes, rule.pattern.data(), actions.data(), &error) !=
+         nullptr;
 }
 
 std::runtime_error make_port_hash_error(std::string_view name, std::string_view remedy) {
@@ -164,6 +177,11 @@ void Port::start_queues(std::span<rte_mempool* const> pools, std::uint32_t mtu) 
     check_result(rte_eth_tx_queue_setup(id_, index, transmit_count, node, nullptr), operation);
   }
   check_result(rte_eth_dev_start(id_), operation);
+  for (const HashRule& rule : make_hash_rules(info.driver_name)) {
+    if (queue_count > 1 && !install_hash_rule(id_, rule)) {
+      throw make_port_hash_error(name, "use --threads=1 --queues=1");
+    }
+  }
   // A device without this operation has no address filter.
   if (const int result = rte_eth_promiscuous_enable(id_); result != -ENOTSUP) {
     check_result(result, fmt::format("cannot put device '{}' in promiscuous mode", name));
