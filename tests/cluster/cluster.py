@@ -114,11 +114,13 @@ class Cluster:
             return
         controller = self.get_host_state()["controllers"][0]
         family = socket.AF_INET6 if ":" in controller["ip_address"] else socket.AF_INET
+        ip_address, port = controller["ip_address"], controller["port"] - GUARD_PORT_OFFSET
         self._guard_sockets.append(socket.socket(family, socket.SOCK_DGRAM))
+        # Another cluster's launcher may have locked the port for a process that has yet to bind it.
         # After a repeated `up`, the port is already bound.
-        with contextlib.suppress(OSError):
-            self._guard_sockets[-1].bind(
-                (controller["ip_address"], controller["port"] - GUARD_PORT_OFFSET))
+        with contextlib.suppress(OSError), socket.socket(socket.AF_UNIX) as port_lock:
+            port_lock.bind(f"\0flowring-port/{port}/{ip_address}".ljust(108, "\0"))
+            self._guard_sockets[-1].bind((ip_address, port))
 
     def start_traffic(self, duration_s, connection_count="20k", packet_rate="20k", arguments=()):
         """Starts `generate`, and returns its process once the connections are open."""
