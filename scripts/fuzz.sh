@@ -12,7 +12,9 @@ scripts/install_packages.sh build test fuzz
 configure_preset fuzz
 build_targets fuzz "${targets[@]}"
 
-for target in "${targets[@]}"; do
+# Usage: run_target TARGET
+run_target() {
+  local target=$1 log_path options
   log_path=build/fuzz/$target.log
   # libFuzzer writes new inputs to the first corpus directory.
   options=("build/fuzz/corpus/$target")
@@ -21,7 +23,13 @@ for target in "${targets[@]}"; do
   if ! "build/fuzz/tests/fuzz/$target" "${options[@]}" "-max_total_time=$duration_s" -timeout=60 \
     "-artifact_prefix=build/fuzz/artifacts/$target-" &>"$log_path"; then
     tail -n 80 "$log_path" >&2
-    exit 1
+    return 1
   fi
   echo "$target: $(tail -n 1 "$log_path")"
-done
+}
+
+export -f run_target
+export duration_s
+# shellcheck disable=SC2016
+printf '%s\n' "${targets[@]}" |
+  xargs --max-args=1 --max-procs="$(get_job_count)" bash -c 'run_target "$0"'
