@@ -15,7 +15,7 @@ install(FILES ${PROJECT_BINARY_DIR}/flowring.1.gz DESTINATION ${CMAKE_INSTALL_MA
 install(FILES ${PROJECT_BINARY_DIR}/flowring.bash RENAME flowring
         DESTINATION ${CMAKE_INSTALL_DATADIR}/bash-completion/completions)
 install(DIRECTORY docs examples DESTINATION ${CMAKE_INSTALL_DATADIR}/flowring)
-install(FILES CHANGELOG.md DESTINATION ${CMAKE_INSTALL_DATADIR}/flowring)
+install(FILES CHANGELOG.md README.md DESTINATION ${CMAKE_INSTALL_DATADIR}/flowring)
 
 # These name /usr/bin/flowring, so only the package has them.
 set(system_files COMPONENT system EXCLUDE_FROM_ALL)
@@ -46,7 +46,10 @@ processes on one or many hosts. This package has the command, the daemons and
 the client library with its headers.")
 set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SECTION net)
-set(CPACK_DEBIAN_PACKAGE_DEPENDS "adduser, librte-mempool-stack23, netbase")
+# DPDK YY.11 names its packages after the ABI version YY + 1.
+string(REGEX MATCH "^[0-9]+" dpdk_year ${DPDK_VERSION})
+math(EXPR dpdk_abi_version "${dpdk_year} + 1")
+set(CPACK_DEBIAN_PACKAGE_DEPENDS "adduser, librte-mempool-stack${dpdk_abi_version}, netbase")
 set(CPACK_DEBIAN_PACKAGE_RECOMMENDS librte-meta-net)
 set(CPACK_DEBIAN_PACKAGE_SUGGESTS "bash-completion, etcd-server, prometheus")
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)

@@ -1,13 +1,19 @@
 #!/usr/bin/env bash
-# Installs the missing Debian 12 packages of the given groups.
+# Installs the missing Debian or Ubuntu packages of the given groups.
 # Usage: install_packages.sh [build] [demo] [package] [test] [lint] [fuzz] [bench]
 set -euo pipefail
+
+# Debian 12's libboost-dev is 1.74, and the later releases have no 1.81.
+boost_package=libboost-dev
+if grep -qx VERSION_CODENAME=bookworm /etc/os-release; then
+  boost_package=libboost1.81-dev
+fi
 
 build_packages=(
   ccache
   cmake
   g++
-  libboost1.81-dev
+  "$boost_package"
   libcli11-dev
   libcpp-httplib-dev
   libcurl4-openssl-dev
@@ -66,7 +72,7 @@ test_packages=(
 demo_packages=(jq)
 package_packages=(dpkg-dev file)
 lint_packages=(clang-format clang-tidy flake8 git mypy shellcheck)
-fuzz_packages=(clang libclang-rt-14-dev)
+fuzz_packages=(clang libclang-rt-dev)
 bench_packages=(dpdk-dev linux-perf openvswitch-switch-dpdk python3-matplotlib redis-server redis-tools)
 
 run_as_root() {

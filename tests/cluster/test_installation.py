@@ -95,6 +95,12 @@ def build_with_cmake(prefix, source_path, output_directory):
     return output_directory / "out/decide_packet"
 
 
+def test_installed_manual_has_the_pages_that_it_links_to(prefix):
+    for page in (prefix / "share/flowring").glob("**/*.md"):
+        for target in re.findall(r"\]\(([^):#]+\.md)", page.read_text()):
+            assert "journal/" in target or (page.parent / target).is_file(), f"{page}: {target}"
+
+
 def test_installation_serves_traffic_and_the_c_example(prefix, user_directory, request):
     cluster = Cluster(user_directory / "cluster", USER_PREFIX, prefix / "bin/flowring")
     request.addfinalizer(cluster.close)
