@@ -61,7 +61,7 @@ void AddressSketch::run_decay_steps(bool is_slow, TimePoint now) {
   }
 }
 
-void AddressSketch::add_to_counters(const CounterIndexes& indexes, double count, bool is_signed) {
+void AddressSketch::add_count(const CounterIndexes& indexes, double count, bool is_signed) {
   const std::int32_t min_counter = is_signed ? -kMaxCounter : 0;
   const auto change = static_cast<std::int32_t>(count * kCountUnit);
   for (const std::uint16_t index : indexes) {

@@ -13,24 +13,42 @@
 
 namespace flowring {
 
-/// A source or a destination: an IPv4 address or an IPv6 /64, within one zone.
+/// The connections that share a count. An address is an IPv4 address or an IPv6 /64 in one zone.
+enum class Scope : std::uint8_t {
+  kSource,
+  kService,  ///< A destination address, protocol and port.
+  kDestination,
+};
+
+/// A connection counts in each scope up to the first that is already suspect. So one source cannot
+/// make a service heavy, nor one service its address. See journal/refusal-scopes.md.
+inline constexpr std::array kScopes = {Scope::kSource, Scope::kService, Scope::kDestination};
+
 struct SketchKey {
   std::uint64_t prefix = 0;
-  /// The zone, the address family and the direction. Never 0.
+  /// The zone, the address family and the Scope, and a service's protocol and port. Never 0.
   std::uint64_t domain = 0;
 
+  Scope get_scope() const { return static_cast<Scope>(domain & UINT8_MAX); }
+
   bool operator==(const SketchKey&) const = default;
-  friend std::size_t hash_value(const SketchKey& key) { return key.prefix ^ key.domain << 32U; }
+  friend std::size_t hash_value(const SketchKey& key) {
+    return key.prefix ^ std::rotl(key.domain, 32);
+  }
 };
 
 /// `is_reversed`: the high endpoint of `key` opened the connection.
 template <typename Address>
-SketchKey make_sketch_key(const FlowKey<Address>& key, bool is_reversed, bool is_source) {
+SketchKey make_sketch_key(const FlowKey<Address>& key, bool is_reversed, Scope scope) {
+  const std::size_t endpoint_index = is_reversed == (scope == Scope::kSource) ? 1 : 0;
   const std::array addresses{&key.low_address, &key.high_address};
+  const std::array<std::uint64_t, 2> ports{key.low_port, key.high_port};
   std::conditional_t<sizeof(Address) == 4, std::uint32_t, std::uint64_t> prefix = 0;
-  std::memcpy(&prefix, addresses[is_reversed == is_source ? 1 : 0]->data(), sizeof prefix);
-  return {prefix, std::uint64_t{key.zone} << 16U | sizeof(Address) << 8U |
-                      static_cast<std::uint64_t>(is_source)};
+  std::memcpy(&prefix, addresses[endpoint_index]->data(), sizeof prefix);
+  const std::uint64_t service =
+      scope == Scope::kService ? ports[endpoint_index] << 8U | key.protocol : 0;
+  return {prefix, service << 32U | std::uint64_t{key.zone} << 16U | sizeof(Address) << 8U |
+                      static_cast<std::uint64_t>(scope)};
 }
 
 /// A count-min sketch of connections by SketchKey. Counts decay exponentially with a time constant
@@ -67,19 +85,14 @@ class AddressSketch {
       return (counters_[index] - mean_counter_) / kCountUnit >= count;
     });
   }
-  /// Adds `count`, which may be negative, to both addresses. A counter saturates at 0, unless
-  /// `is_signed`.
-  template <typename Address>
-  void add_count(const FlowKey<Address>& key, bool is_reversed, double count, bool is_signed) {
-    add_to_counters(hash_key(make_sketch_key(key, is_reversed, false)), count, is_signed);
-    add_to_counters(hash_key(make_sketch_key(key, is_reversed, true)), count, is_signed);
-  }
+  /// Adds `count`, which may be negative. A counter saturates at 0, unless `is_signed`.
+  void add_count(const CounterIndexes& indexes, double count, bool is_signed);
 
-  /// Starts loading the counters of both addresses. They need not be allocated.
+  /// Starts loading the counters of each scope. They need not be allocated.
   template <typename Address>
   [[gnu::noinline]] void prefetch_counters(const FlowKey<Address>& key, bool is_reversed) const {
-    for (const bool is_source : {false, true}) {
-      for (const std::uint16_t index : hash_key(make_sketch_key(key, is_reversed, is_source))) {
+    for (const Scope scope : kScopes) {
+      for (const std::uint16_t index : hash_key(make_sketch_key(key, is_reversed, scope))) {
         prefetch_line(std::bit_cast<const void*>(std::bit_cast<std::uintptr_t>(counters_.data()) +
                                                  index * sizeof(std::int32_t)));
       }
@@ -91,7 +104,6 @@ class AddressSketch {
   static constexpr std::int32_t kCountUnit = 64;
 
   void run_decay_steps(bool is_slow, TimePoint now);
-  void add_to_counters(const CounterIndexes& indexes, double count, bool is_signed);
 
   Aes128 cipher_;
   /// Fixed-point values, row by row.

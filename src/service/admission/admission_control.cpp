@@ -24,6 +24,9 @@ constexpr std::int64_t kHeavyRoomDivisor = 16;
 /// The same for the attempts that it holds. Confirmations offset none of those, so it may have
 /// more.
 constexpr std::int64_t kAttemptRoomDivisor = 4;
+/// A scope is suspect from this fraction of the count that makes it heavy.
+constexpr std::int64_t kSuspectDivisor = 8;
+constexpr std::int64_t kMinSuspectCount = 2;
 
 /// While the card is falling behind, an address is heavy from this count in the whole cluster. A
 /// flood is admitted up to it at once, so it must not grow with the number of cards.
@@ -197,6 +200,7 @@ AdmissionControl::Limit AdmissionControl::compute_limit(const Occupancy& occupan
                                       : static_cast<std::int64_t>(overload_heavy_count_) +
                                             sketch_.get_mean_count() / kSamplingNoiseDivisor;
     sample_period_ = overload_sample_period_;
+    suspect_count_ = std::max(limit.address_count / kSuspectDivisor, kMinSuspectCount);
   }
 
   const std::int64_t quota_room = get_quota_room(occupancy);
@@ -212,6 +216,9 @@ AdmissionControl::Limit AdmissionControl::compute_limit(const Occupancy& occupan
       limit = {room_share, room == quota_room ? Reason::kUnconfirmedQuota : Reason::kTableFull};
     }
   }
+  const std::int64_t max_heavy_count = quota_ / kReservedRoomDivisor / kHeavyRoomDivisor;
+  suspect_count_ =
+      std::max(std::min(limit.address_count, max_heavy_count) / kSuspectDivisor, kMinSuspectCount);
   return limit;
 }
 

@@ -28,7 +28,7 @@ struct Occupancy {
 };
 
 /// Decides which new connections an owner refuses when it is short of room or time: first those
-/// whose source or destination has many connections that were never confirmed, and those
+/// whose source, service or destination has many connections that were never confirmed, and those
 /// whose source holds much of a nearly full table. It evicts nothing, and uses neither the sketch
 /// nor the sample while room and time are ample. Not thread-safe. See docs/overload.md.
 class AdmissionControl {
@@ -79,7 +79,7 @@ class AdmissionControl {
     // would keep a popular address heavy forever after one refusal. The network's share comes
     // later, so that a flood becomes heavy at once and leaves that share to the others.
     if (weight != 0) {
-      sketch_.add_count(request.key, request.is_reversed(), weight, has_ample_room_);
+      count_connection(request, weight);
     }
     return check_network_share(request);
   }
@@ -110,8 +110,11 @@ class AdmissionControl {
     backlog_.record_confirmation();
     if (const int weight = get_sample_weight(request.id.get_hash()); weight != 0) {
       decay_counts(now);
-      sketch_.add_count(request.key, before.is_origin_reversed(), -weight - weight / kCreditDivisor,
-                        has_ample_room_);
+      for (const Scope scope : kScopes) {
+        sketch_.add_count(
+            sketch_.hash_key(make_sketch_key(request.key, before.is_origin_reversed(), scope)),
+            -weight - weight / kCreditDivisor, has_ample_room_);
+      }
     }
   }
 
@@ -171,8 +174,8 @@ class AdmissionControl {
   bool is_source_over_limit(const Request<Address>& request, const Occupancy& occupancy,
                             TimePoint now) {
     return is_nearly_full(occupancy) && !request.is_resent() &&
-           check_held_records(make_sketch_key(request.key, request.is_reversed(), true), occupancy,
-                              now);
+           check_held_records(make_sketch_key(request.key, request.is_reversed(), Scope::kSource),
+                              occupancy, now);
   }
   /// A re-sent packet is exempt for the same reason.
   template <typename Address>
@@ -198,20 +201,31 @@ class AdmissionControl {
   int get_sample_weight(FlowHash hash) const {
     return (hash & (sample_period_ - 1)) == 0 ? static_cast<int>(sample_period_) : 0;
   }
-  /// Returns true if an address satisfies `is_heavy`, and caches it. The destination comes first:
-  /// in a flood with spoofed sources, only its counters are in the CPU's cache.
+  template <typename Address>
+  void count_connection(const Request<Address>& request, int weight) {
+    for (const Scope scope : kScopes) {
+      const auto indexes =
+          sketch_.hash_key(make_sketch_key(request.key, request.is_reversed(), scope));
+      const bool is_suspect = sketch_.has_reached_count(indexes, suspect_count_);
+      sketch_.add_count(indexes, weight, has_ample_room_);
+      if (is_suspect) {
+        return;
+      }
+    }
+  }
+  /// Returns true if a scope of `request` satisfies `is_heavy`, and caches the first that does.
   template <typename Address, typename Predicate>
   bool check_addresses(const Request<Address>& request, Reason reason, TimePoint now,
                        Predicate is_heavy) {
-    const auto check_address = [&](bool is_source) {
-      const SketchKey address = make_sketch_key(request.key, request.is_reversed(), is_source);
+    const auto check_address = [&](Scope scope) {
+      const SketchKey address = make_sketch_key(request.key, request.is_reversed(), scope);
       if (!is_heavy(address)) {
         return false;
       }
       heavy_addresses_.add_address(address, reason, now);
       return true;
     };
-    return check_address(false) || check_address(true);
+    return std::ranges::any_of(kScopes, check_address);
   }
   /// Returns true if the recent unconfirmed connections of an address have reached `limit`.
   template <typename Address>
@@ -241,7 +255,7 @@ class AdmissionControl {
   std::int64_t get_quota_room(const Occupancy& occupancy) const {
     return quota_ + inherited_count_ - occupancy.unconfirmed_count;
   }
-  /// Also sets `sample_period_` and `has_ample_room_`.
+  /// Also sets `sample_period_`, `suspect_count_` and `has_ample_room_`.
   Limit compute_limit(const Occupancy& occupancy, TimePoint now);
   /// Returns the limits of the quota and of the table for check_held_attempts(), the lower first.
   std::array<Limit, 2> compute_attempt_limits(const Occupancy& occupancy, bool is_resent) const;
@@ -257,6 +271,8 @@ class AdmissionControl {
   BacklogMonitor& backlog_;
   /// The sketch counts one connection in this many: a power of two, or 0 for none.
   std::uint32_t sample_period_ = 0;
+  /// See kScopes.
+  std::int64_t suspect_count_ = 0;
   bool has_ample_room_ = true;
   /// For admit_unchecked().
   std::int64_t unchecked_count_ = 0;

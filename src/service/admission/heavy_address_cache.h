@@ -32,14 +32,14 @@ class HeavyAddressCache {
   /// or UDP connection if it had no record.
   template <typename Address>
   bool matches_request(const Request<Address>& request) const {
-    const auto has_address = [&](bool is_source) {
-      const SketchKey address = make_sketch_key(request.key, request.is_reversed(), is_source);
+    const auto has_address = [&](Scope scope) {
+      const SketchKey address = make_sketch_key(request.key, request.is_reversed(), scope);
       return addresses_[get_index(address)] == address;
     };
     const bool is_opening =
         request.get_kind() == PacketKind::kTcpSyn ||
         (request.get_kind() == PacketKind::kData && request.key.protocol == ip_protocol::kUdp);
-    return is_opening && !request.is_resent() && (has_address(false) || has_address(true));
+    return is_opening && !request.is_resent() && std::ranges::any_of(kScopes, has_address);
   }
 
  private:

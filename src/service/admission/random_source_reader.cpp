@@ -30,9 +30,7 @@ std::optional<SampledRecord> read_record(const RecordTable& table, std::size_t s
   }
   return table.read_entry(slot, [](const auto& entry) {
     const RecordValue& value = entry.value;
-    return SampledRecord{make_sketch_key(entry.key, value.is_origin_reversed(), true),
-                         make_sketch_key(entry.key, value.is_origin_reversed(), false),
-                         classify_record(value)};
+    return make_sampled_record(entry.key, value.is_origin_reversed(), classify_record(value));
   });
 }
 

@@ -17,8 +17,8 @@ class RefusalSampler {
   template <typename Address>
   void record_refusal(const Request<Address>& request) {
     if (--remaining_gap_ == 0) [[unlikely]] {
-      add_sample({make_sketch_key(request.key, request.is_reversed(), true).prefix,
-                  make_sketch_key(request.key, request.is_reversed(), false).prefix,
+      add_sample({make_sketch_key(request.key, request.is_reversed(), Scope::kSource).prefix,
+                  make_sketch_key(request.key, request.is_reversed(), Scope::kDestination).prefix,
                   kIsIpv6<Address>});
     }
   }

@@ -19,10 +19,22 @@ enum class SampledState : std::uint8_t {
 };
 
 struct SampledRecord {
-  SketchKey source;
-  SketchKey destination;
+  /// By Scope.
+  std::array<SketchKey, kScopes.size()> keys;
   SampledState state = SampledState::kConfirmed;
+  /// How many of `keys` the record counts for. SourceSample sets it.
+  std::uint8_t scope_count = kScopes.size();
 };
+
+/// See make_sketch_key() for `is_reversed`.
+template <typename Address>
+SampledRecord make_sampled_record(const FlowKey<Address>& key, bool is_reversed,
+                                  SampledState state) {
+  SampledRecord record{{}, state};
+  std::ranges::transform(kScopes, record.keys.begin(),
+                         [&](Scope scope) { return make_sketch_key(key, is_reversed, scope); });
+  return record;
+}
 
 /// Estimates how many of a card's records an address holds, from a sliding sample of the records.
 /// It needs no notice of a deletion, a move or a failover, and costs nothing between its calls. Not
@@ -39,7 +51,7 @@ class SourceSample {
   /// that is too few records to tell from chance.
   double estimate_share(const SketchKey& source, TimePoint now);
 
-  /// As estimate_share(), for the unconfirmed records of a source or a destination, and with
+  /// As estimate_share(), for the unconfirmed records of any Scope, and with
   /// `includes_resets` its reset handshakes. Every popular address has some, so eight of its
   /// confirmed records offset one.
   double estimate_attempt_share(const SketchKey& address, bool includes_resets, TimePoint now);
@@ -47,6 +59,8 @@ class SourceSample {
  private:
   using AddressCounts = boost::unordered_flat_map<SketchKey, int>;
 
+  int get_attempt_count(const SketchKey& address, bool includes_resets) const;
+  void add_record(SampledRecord record);
   void add_counts(const SampledRecord& record, int change);
   void renew_sample(TimePoint now);
 

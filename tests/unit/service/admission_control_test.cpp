@@ -47,8 +47,11 @@ class AdmissionControlTest : public testing::Test {
   std::int64_t get_quota() const { return admission_.get_quota(kOwnedPartitionCount); }
 
   /// The interface identifiers are random.
-  Ipv6Request make_request(std::uint64_t source_prefix, std::uint64_t destination_prefix) {
+  Ipv6Request make_request(std::uint64_t source_prefix, std::uint64_t destination_prefix,
+                           std::uint16_t destination_port = 0) {
     Ipv6Descriptor descriptor{};
+    descriptor.protocol = ip_protocol::kTcp;
+    descriptor.destination_port = destination_port;
     descriptor.source_address = std::bit_cast<Ipv6Address>(std::array{source_prefix, random_()});
     descriptor.destination_address =
         std::bit_cast<Ipv6Address>(std::array{destination_prefix, random_()});
@@ -127,7 +130,8 @@ class AdmissionControlTest : public testing::Test {
     for (int index = 0; index < count; ++index, now_ += 50us) {
       const Ipv6Request request = make_request(get_source_prefix(), random_());
       if (!admit_connection(request)) {
-        held_sources_.push_back(make_sketch_key(request.key, request.is_reversed(), true));
+        held_sources_.push_back(
+            make_sketch_key(request.key, request.is_reversed(), Scope::kSource));
         handshakes_.emplace_back(now_, request);
         remove_due_records();
       }
@@ -139,13 +143,13 @@ class AdmissionControlTest : public testing::Test {
   std::optional<SampledRecord> read_random_source() {
     ++source_read_count_;
     const auto make_attempt = [](const Ipv6Request& request) {
-      return SampledRecord{make_sketch_key(request.key, request.is_reversed(), true),
-                           make_sketch_key(request.key, request.is_reversed(), false),
-                           SampledState::kUnconfirmed};
+      return make_sampled_record(request.key, request.is_reversed(), SampledState::kUnconfirmed);
     };
     std::size_t index = random_() % std::max<std::uint64_t>(get_occupancy().owned_record_count, 1);
     if (index < held_sources_.size()) {
-      return SampledRecord{held_sources_[index], held_destination_, SampledState::kConfirmed};
+      SampledRecord record = held_record_;
+      record.keys.front() = held_sources_[index];
+      return record;
     }
     index -= held_sources_.size();
     for (const auto* queue : {&handshakes_, &unanswered_queries_}) {
@@ -201,7 +205,8 @@ class AdmissionControlTest : public testing::Test {
   std::deque<std::pair<TimePoint, Ipv6Request>> unanswered_queries_;
   std::map<Reason, int> flood_refusal_counts_;
   std::vector<SketchKey> held_sources_;
-  SketchKey held_destination_;
+  /// Gives the destination of every held connection.
+  SampledRecord held_record_;
   int source_read_count_ = 0;
   int legitimate_refusal_count_ = 0;
   std::int64_t max_unconfirmed_count_ = 0;
@@ -240,6 +245,36 @@ TEST_F(AdmissionControlTest, quota_refuses_few_sources_that_scan_destinations) {
 
 TEST_F(AdmissionControlTest, flood_that_spoofs_the_resolver_does_not_block_queries_to_it) {
   expect_fair_quota([&] { return make_request(kResolverPrefix, random_()); });
+}
+
+/// The parameter is the queue length: with the higher one, time is short before room is.
+class RefusalScopeTest : public AdmissionControlTest, public testing::WithParamInterface<int> {
+ protected:
+  void expect_only_flood_refusals(const Flood& flood) {
+    queue_length_ = GetParam();
+    flood_timeout_ = 30s;
+    run_traffic(20s, 20, flood);
+    EXPECT_LT(std::ssize(flood_expiry_times_), get_quota() * 9 / 10);
+    EXPECT_EQ(legitimate_refusal_count_, 0);
+  }
+};
+INSTANTIATE_TEST_SUITE_P(queue_length, RefusalScopeTest, testing::Values(10, 2000));
+
+TEST_P(RefusalScopeTest, port_scan_of_one_source_spares_the_resolver) {
+  expect_only_flood_refusals(
+      [&] { return make_request(kScannerPrefix, kResolverPrefix, random_()); });
+}
+
+TEST_P(RefusalScopeTest, unanswered_queries_of_few_sources_spare_the_resolver) {
+  expect_only_flood_refusals([&] { return make_request(random_() % 4, kResolverPrefix); });
+}
+
+TEST_P(RefusalScopeTest, spoofed_flood_to_another_port_spares_the_resolver) {
+  expect_only_flood_refusals([&] { return make_request(random_(), kResolverPrefix, 443); });
+}
+
+TEST_P(RefusalScopeTest, spoofed_flood_to_all_ports_of_one_address_is_refused) {
+  expect_only_flood_refusals([&] { return make_request(random_(), 1000, random_()); });
 }
 
 TEST_F(AdmissionControlTest, flood_without_a_heavy_address_stops_at_the_quota) {
@@ -286,7 +321,6 @@ TEST_F(AdmissionControlTest, cache_matches_only_first_attempts_to_open_a_refused
   run_traffic(5s, 20, make_spoofed_flood(1));
   const HeavyAddressCache& cache = admission_.get_heavy_addresses();
   const auto matches_packet = [&](Ipv6Request request, PacketKind kind, std::uint8_t flags = 0) {
-    request.key.protocol = ip_protocol::kTcp;
     request.key.flags |= static_cast<std::uint8_t>(kind) | flags;
     return cache.matches_request(request);
   };
@@ -340,7 +374,7 @@ TEST_F(AdmissionControlTest, inherited_records_are_exempt_up_to_one_quota_until_
 TEST_F(AdmissionControlTest, scan_does_not_make_a_resolver_with_packet_loss_heavy) {
   // The records of the answered queries last for 10 s, like those of the others.
   const Ipv6Request query = make_request(1, kResolverPrefix);
-  held_destination_ = make_sketch_key(query.key, query.is_reversed(), false);
+  held_record_ = make_sampled_record(query.key, query.is_reversed(), SampledState::kConfirmed);
   hold_connections(19'600, std::ref(random_));
   loss_percent_ = 2;
   run_scan(60s, 20);
