@@ -1,5 +1,7 @@
 # After a gap in the result log, two segments can swap their order
 
+Superseded by [order-dependent-writes.md](order-dependent-writes.md), which fixes it.
+
 Open. `--embedded` seed 124000345 failed on a branch of a3c7868d, as the only one of 6,000. The steps below are read from its trace of verdicts and log entries; no directed scenario confirms them.
 
 1. A connection is in `SYN_SENT`. One ingress submits the client's ACK, P, and then a stray ACK of the server, W. P is dropped as invalid. W is accepted, and marks the record as replied.

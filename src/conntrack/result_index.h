@@ -21,6 +21,8 @@ struct EarlierAttempts {
   std::optional<Verdict> verdict;
   /// Results since the first attempt are missing, so one of them may have written all the same.
   bool is_indeterminate = false;
+  /// Set by the caller: the partition may have had an order-dependent write since then.
+  bool may_follow_order_dependent_write = false;
   /// No attempt is older.
   std::uint32_t max_age_ms = 0;
   /// Without a `verdict`: the flow's first write by a later packet of the same ingress, if there is

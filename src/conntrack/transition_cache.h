@@ -9,7 +9,7 @@ namespace flowring {
 
 /// What the owner must know of a decision that continues a record's connection.
 struct RecordUpdate {
-  /// kLocal or kWrite, or kNone if the decision is of another kind.
+  /// kLocal or kWrite, or kNone if the decision is of another kind, or an order-dependent write.
   RecordChange change = RecordChange::kNone;
   /// See has_state_change().
   bool keeps_state : 1 = false;
@@ -27,7 +27,8 @@ RecordUpdate describe_update(const Request<Address>& request, const RecordValue&
   const bool was_unconfirmed = is_unconfirmed(value.state);
   const bool stays_unconfirmed = is_unconfirmed(decision.value.state);
   if ((decision.change != RecordChange::kLocal && decision.change != RecordChange::kWrite) ||
-      decision.is_new_record || (stays_unconfirmed && !was_unconfirmed)) [[unlikely]] {
+      decision.is_new_record || (stays_unconfirmed && !was_unconfirmed) ||
+      is_order_dependent_write(request, value, decision)) [[unlikely]] {
     return {};
   }
   return {decision.change, !has_state_change(value, decision.value),

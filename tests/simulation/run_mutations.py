@@ -77,6 +77,11 @@ MUTATIONS = {
         "if (false)"),
     "next_write_after_a_gap": Edit(
         "conntrack/resent_packet.h", "verdict && *verdict != decision.verdict", "false"),
+    "order_dependent_write": Edit(
+        "conntrack/resent_packet.h", "&& !attempts.may_follow_order_dependent_write", ""),
+    "order_history_of_an_incomplete_copy": Edit(
+        "service/partition/partition.h", "is_complete() || order_history.has_earlier_writes",
+        "true"),
     "number_that_verified_a_reset": Edit(
         "conntrack/result_index.cpp", "logged.result.checked_ack_mask != 0", "false"),
     "resent_steady_packet": Edit(

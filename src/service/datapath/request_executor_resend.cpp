@@ -34,6 +34,9 @@ EarlierAttempts RequestExecutor::find_attempts(Partition& partition, const FlowI
       now_ms);
   // A write of rule 9 brings an entry without the results of its earlier writes.
   attempts.is_indeterminate |= !partition.is_complete();
+  attempts.may_follow_order_dependent_write =
+      !partition.get_copy().has_complete_order_history() ||
+      partition.get_order_history().has_write_within(attempts.max_age_ms, now);
   return attempts;
 }
 

@@ -105,6 +105,9 @@ class ShortPath {
       return refuse_record(request, refusal, now);
     }
     policy_.count_rule_hits(decision.rule_index);
+    if (is_stream_payload(request)) [[unlikely]] {
+      replicator_.record_order_dependent_write(store_.get_partition(header), now);
+    }
     const WriteResult result = write_flags_.make_result(origin.packet_number, decision.verdict, {},
                                                         0, false, false, false);
     replicator_.insert_record(

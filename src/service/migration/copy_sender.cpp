@@ -134,6 +134,10 @@ std::uint32_t CopySender::send_entries(CopyRequest& request, const PartitionCopy
   std::uint32_t entry_count = 0;
   if (request.cursor.is_at_start()) {
     request.start_time = now;
+    peers_.send_item(peer,
+                     make_header(copy.has_complete_order_history() ? ItemType::kOrderHistory
+                                                                   : ItemType::kOrderDependentWrite,
+                                 copy.order_history.get_age_ms(now)));
     if (type != ItemType::kMergeEntry) {
       entry_count =
           send_results(peer, store_.get_live_partition(request.item.partition).get_results(),

@@ -10,6 +10,7 @@
 #include "base/clock.h"
 #include "cluster/assignment.h"
 #include "conntrack/result_log.h"
+#include "service/partition/order_history.h"
 #include "service/partition/partition_header.h"
 #include "service/replication/peer_table.h"
 #include "table/record_table.h"
@@ -39,6 +40,9 @@ struct PartitionCopy {
 
   RecordTable& get_table(bool is_ipv6) { return tables[static_cast<std::size_t>(is_ipv6)]; }
   bool is_complete() const { return covers_from == 0; }
+  bool has_complete_order_history() const {
+    return is_complete() || order_history.has_earlier_writes;
+  }
   std::uint32_t get_entry_count() const {
     return tables[0].get_entry_count() + tables[1].get_entry_count();
   }
@@ -79,6 +83,7 @@ struct PartitionCopy {
   RingVersion created_version;
   /// The copy has every write committed since this ring version.
   RingVersion covers_from;
+  OrderHistory order_history;
 };
 
 /// Why requests of a partition are held.
@@ -140,6 +145,7 @@ class alignas(kCacheLineSize) Partition {
   const PartitionRecordCounts& get_record_counts() const { return header_.counts; }
   ResultChain get_results() const { return {header_.results, result_gaps_}; }
   ResultChainGaps& get_result_gaps() { return result_gaps_; }
+  OrderHistory& get_order_history() { return copy_.order_history; }
   void clear_results() {
     header_.results = {};
     result_gaps_ = {};

@@ -73,6 +73,9 @@ enum class ItemType : std::uint8_t {
   kMergeRequest = 9,  ///< `argument` is the `created_version` of the retired copy.
   kMergeEnd = 10,     ///< As kMergeRequest; `term` is that copy's `covers_from`.
   kRelease = 11,      ///< Rule 8.
+  /// Rule 18. `argument` is OrderHistory::get_age_ms(). It precedes the entries of those writes.
+  kOrderDependentWrite = 12,
+  kOrderHistory = 13,  ///< As kOrderDependentWrite, from a copy that knows all earlier ones.
 };
 
 struct ItemHeader {

@@ -9,6 +9,15 @@ void Replicator::notify_observer(Partition& partition, bool is_ipv6, const Slot&
   });
 }
 
+void Replicator::record_order_dependent_write(Partition& partition, TimePoint now) {
+  partition.get_order_history().add_write(0, now);
+  for (const RemoteCopy& remote : partition.get_remote_copies()) {
+    peers_.send_item(peers_.get_peer(remote.peer),
+                     make_item_header(ItemType::kOrderDependentWrite, partition.get_id(),
+                                      partition.get_term(), remote.created_version));
+  }
+}
+
 void Replicator::record_saved_writes(Partition& partition) const {
   // An incomplete copy has dirty entries from merges, and an unfinished repair has saved nothing.
   if (!partition.is_complete() || partition.is_repairing()) {

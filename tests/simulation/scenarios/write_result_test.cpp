@@ -208,6 +208,158 @@ TEST_F(WriteResultTest, packet_first_sent_after_a_polling_gap_survives_its_inter
   EXPECT_EQ(resend_packet(), kAcceptEstablished);
 }
 
+/// After a gap, an accepted segment must not move behind the write of a later one of its ingress.
+class SegmentOrderTest : public WriteResultTest {
+ protected:
+  static constexpr Packet kServerData{PacketKind::kData, true};
+
+  /// Both packets run, and their client pauses without their verdicts.
+  void lose_verdicts(const Packet& first_packet, const Packet& second_packet) {
+    cut_data(interface_, client_);
+    operation_ = submit_packet(first_packet);
+    submit_packet(second_packet);
+    client_.pause_process();
+  }
+
+  /// Seed 124000345. The client's ACK is dropped. The server's marks the record as replied, which
+  /// the reason of the RST shows. The closed record would accept both.
+  void lose_stray_acknowledgements() {
+    ASSERT_EQ(decide_packet(kSyn), kAcceptNew);
+    lose_verdicts(kData, kServerData);
+    ASSERT_EQ(decide_packet(kReset, kSecondIngress), kAcceptEstablished);
+    ASSERT_EQ(decide_packet(kSynAck, kSecondIngress), kAcceptEstablished);
+  }
+
+  /// The second segment ends the handshake.
+  void lose_final_acknowledgement() {
+    ASSERT_EQ(decide_packet(kSyn), kAcceptNew);
+    ASSERT_EQ(decide_packet(kSynAck), kAcceptEstablished);
+    lose_verdicts(kServerData, kData);
+  }
+
+  /// C becomes the owner, and merges the retired copy of A.
+  void merge_retired_copy() {
+    cut_data(b_, c_);
+    commit_repair(a_, c_);
+    crash_and_repair(b_, d_);
+  }
+
+  void expect_verdicts(Verdict expected_verdict) {
+    EXPECT_EQ(resend_packet(), expected_verdict);
+    EXPECT_EQ(wait_for_verdict(operation_ + 1), expected_verdict);
+  }
+};
+
+TEST_F(SegmentOrderTest, dropped_segment_is_not_accepted_after_a_merge) {
+  lose_stray_acknowledgements();
+  merge_retired_copy();
+  expect_verdicts(kTimeout);
+}
+
+TEST_F(SegmentOrderTest, dropped_segment_is_not_accepted_after_an_overflow) {
+  lose_stray_acknowledgements();
+  overflow_result_log(a_);
+  expect_verdicts(kTimeout);
+}
+
+TEST_F(SegmentOrderTest, dropped_segment_is_not_accepted_after_an_overflow_on_the_replica) {
+  lose_stray_acknowledgements();
+  overflow_result_log(b_);
+  crash_and_repair(a_, c_);
+  expect_verdicts(kTimeout);
+}
+
+TEST_F(SegmentOrderTest, dropped_segment_is_not_accepted_after_a_backfill_without_its_results) {
+  lose_stray_acknowledgements();
+  overflow_result_log(a_);
+  move_partition();
+  expect_verdicts(kTimeout);
+}
+
+TEST_F(SegmentOrderTest, dropped_segment_is_not_accepted_by_the_next_connection) {
+  lose_stray_acknowledgements();
+  ASSERT_EQ(decide_packet(kDelete, kSecondIngress), kAcceptEstablished);
+  ASSERT_EQ(decide_packet(kSyn, kSecondIngress), kAcceptNew);
+  expect_open_successor();
+  ASSERT_EQ(decide_packet(kData, kSecondIngress), kAcceptEstablished);
+  overflow_result_log(a_);
+  expect_verdicts(kTimeout);
+}
+
+// C has the record from a write of rule 9, and can reach neither earlier copy.
+TEST_F(SegmentOrderTest, dropped_segment_is_not_accepted_by_an_incomplete_owner) {
+  lose_stray_acknowledgements();
+  cut_data(b_, c_);
+  cut_data(c_, a_);
+  commit_repair(b_, c_);
+  const std::uint32_t segment = submit_packet(kData, kSecondIngress);
+  a_.pause_process();
+  commit_repair(a_, d_);
+  wait_for_verdict(segment);
+  ASSERT_FALSE(has_complete_copy(c_));
+  expect_verdicts(kTimeout);
+  a_.resume_process();
+}
+
+TEST_F(SegmentOrderTest, picked_up_segment_is_not_established_after_an_overflow) {
+  commit_entry([&](EntryBuilder& builder) {
+    Settings settings = cluster_.get_state().get_settings();
+    settings.tcp_pickup_duration = 10s;
+    builder.set_settings(settings);
+  });
+  ASSERT_EQ(decide_packet(kLookup), kDropUnknown);  // With a lease, the short path does the pickup.
+  lose_verdict(kData);
+  ASSERT_EQ(get_record(b_).state, RecordState::kUnreplied);
+  // A reply that is no payload.
+  ASSERT_EQ(decide_packet({PacketKind::kTcpFin, true}, kSecondIngress), kAcceptEstablished);
+  ASSERT_EQ(decide_packet(kData, kSecondIngress), kAcceptEstablished);
+  overflow_result_log(a_);
+  EXPECT_EQ(resend_packet(), kTimeout);
+  // The checker's model has no pickup.
+  ASSERT_EQ(decide_packet(kDelete), kAcceptEstablished);
+  flow_.operations.clear();
+}
+
+// The lookup precedes a write of the first connection, so it cannot have run between the two.
+TEST_F(SegmentOrderTest, lookup_does_not_miss_after_a_gap) {
+  open_connection();
+  lose_verdict(kLookup);
+  ASSERT_EQ(decide_packet(kDelete, kSecondIngress), kAcceptEstablished);
+  overflow_result_log(a_);
+  EXPECT_EQ(resend_packet(), kTimeout);
+}
+
+TEST_F(SegmentOrderTest, segments_of_an_ordinary_handshake_survive_an_overflow_and_a_crash) {
+  lose_final_acknowledgement();
+  overflow_result_log(b_);
+  crash_and_repair(a_, c_);
+  expect_verdicts(kAcceptEstablished);
+}
+
+TEST_F(SegmentOrderTest, segments_of_an_ordinary_handshake_survive_a_merge) {
+  lose_final_acknowledgement();
+  merge_retired_copy();
+  expect_verdicts(kAcceptEstablished);
+}
+
+TEST_F(SegmentOrderTest, stray_acknowledgement_before_the_first_attempt_fails_no_segment) {
+  ASSERT_EQ(decide_packet(kSyn), kAcceptNew);
+  ASSERT_EQ(decide_packet(kServerData), kAcceptEstablished);
+  expect_open_successor();
+  environment_.run_for(20ms);
+  lose_verdicts(kServerData, kData);
+  overflow_result_log(b_);
+  crash_and_repair(a_, c_);
+  expect_verdicts(kAcceptEstablished);
+}
+
+TEST_F(SegmentOrderTest, stray_acknowledgement_fails_no_segment_without_a_gap) {
+  lose_stray_acknowledgements();
+  crash_and_repair(a_, c_);
+  EXPECT_EQ(resend_packet(), kDropInvalid);
+  EXPECT_EQ(wait_for_verdict(operation_ + 1), kAcceptEstablished);
+}
+
 /// A backfill takes several steps, so its results can arrive without their entries.
 class PartialBackfillTest : public Scenario {
  protected:
