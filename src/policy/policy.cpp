@@ -138,12 +138,13 @@ Policy::Policy(const Ruleset& ruleset)
 Policy::~Policy() = default;
 
 template <typename Address>
-PolicyMatch Policy::evaluate(const PolicyQuery<Address>& query) const {
+PolicyMatch Policy::evaluate(const PolicyQuery<Address>& query,
+                             StatementHandler* /*handler*/) const {
   return std::get<Classifier<Address>>(classifiers_->by_family).find_match(query);
 }
 
-template PolicyMatch Policy::evaluate(const PolicyQuery<Ipv4Address>&) const;
-template PolicyMatch Policy::evaluate(const PolicyQuery<Ipv6Address>&) const;
+template PolicyMatch Policy::evaluate(const PolicyQuery<Ipv4Address>&, StatementHandler*) const;
+template PolicyMatch Policy::evaluate(const PolicyQuery<Ipv6Address>&, StatementHandler*) const;
 
 std::size_t Policy::get_rule_line(std::uint32_t rule_index) const {
   return rule_sources_.at(rule_index).line;

@@ -11,6 +11,7 @@
 #include "base/device_path.h"
 #include "flowring/descriptor.h"
 #include "policy/policy_error.h"
+#include "policy/statement.h"
 #include "policy/stored_set.h"
 
 namespace flowring {
@@ -62,9 +63,15 @@ class Policy {
   explicit Policy(const policy::Ruleset& ruleset);
   ~Policy();
 
-  /// Does not allocate. Defined for Ipv4Address and Ipv6Address.
+  /// Passes the limits and logs that the packet reaches to `handler`. Without one, nothing is
+  /// logged and no limit denies: the query is accepted if any outcome of its limits would accept
+  /// it. That suits a saved connection. Does not allocate. Defined for Ipv4Address and Ipv6Address.
   template <typename Address>
-  PolicyMatch evaluate(const PolicyQuery<Address>& query) const;
+  PolicyMatch evaluate(const PolicyQuery<Address>& query,
+                       StatementHandler* handler = nullptr) const;
+
+  const std::vector<Limit>& get_limits() const { return limits_; }
+  const std::vector<LogStatement>& get_logs() const { return logs_; }
 
   std::uint32_t get_rule_count() const { return static_cast<std::uint32_t>(rule_sources_.size()); }
   /// `rule_index` must be less than get_rule_count().
@@ -83,7 +90,8 @@ class Policy {
   /// False if get_established_rule_index() decides every query whose state is kEstablished.
   bool filters_established() const { return filters_established_; }
 
-  /// The result of evaluate() for every query whose state is kInvalid, if a single rule gives it.
+  /// The result of evaluate() for every query whose state is kInvalid, if a single rule gives it
+  /// and no such query reaches a limit or a log.
   const std::optional<PolicyMatch>& get_invalid_match() const { return invalid_match_; }
   /// False if evaluate() drops every query whose state is kInvalid.
   bool can_accept_invalid() const { return can_accept_invalid_; }
@@ -132,6 +140,8 @@ class Policy {
   std::string rule_texts_;
   std::vector<std::string> files_;
   std::vector<CounterUse> counter_uses_;
+  std::vector<Limit> limits_;
+  std::vector<LogStatement> logs_;
   std::vector<PolicyMessage> warnings_;
 };
 
