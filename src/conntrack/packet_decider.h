@@ -86,6 +86,9 @@ class PacketDecider {
       if (!load_record(existing) || !continue_connection()) {
         open_connection(existing);
       }
+      if (existing != nullptr && get_action(decision_.verdict) == Action::kDrop) [[unlikely]] {
+        undo_change_if_untracked();
+      }
       return;
     }
     switch (event_.kind) {
@@ -172,6 +175,16 @@ class PacketDecider {
     // Branch-free: the protocols of new connections are unpredictable.
     value.set_change_time(
         now_ms_, (value.state <= RecordState::kReplied) & (key_.protocol != ip_protocol::kTcp));
+  }
+
+  /// A packet that a chain drops before connection tracking leaves its record as it was.
+  void undo_change_if_untracked() {
+    if (rules_.policy->drops_before_tracking(
+            make_query(key_, event_.is_reversed, rules_.get_device_path(path_id_),
+                       TrackingState::kInvalid, event_.kind, is_authenticated_))) {
+      decision_.change = RecordChange::kNone;
+      decision_.has_expired = false;
+    }
   }
 
   PolicyMatch find_rule(TrackingState state) const {

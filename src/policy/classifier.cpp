@@ -165,7 +165,8 @@ void Classifier<Address>::build_bit_vectors(const Ruleset& ruleset,
 template <typename Address>
 template <bool kHasProgram, bool kHasOneWord, bool kTestsDevices, bool kHasBoxes>
 [[gnu::flatten]] PolicyMatch Classifier<Address>::search_rules(const Classifier& self,
-                                                               const PolicyQuery<Address>& query) {
+                                                               const PolicyQuery<Address>& query,
+                                                               StatementHandler* handler) {
   const bool is_icmp = query.protocol == IPPROTO_ICMP || query.protocol == IPPROTO_ICMPV6;
   const std::uint32_t source_value =
       is_icmp ? std::uint32_t{query.icmp_type} << 8U | query.icmp_code : query.source_port;
@@ -197,7 +198,7 @@ template <bool kHasProgram, bool kHasOneWord, bool kTestsDevices, bool kHasBoxes
       return std::min(box_result, search_bits(lower_bound));
     };
     if constexpr (kHasProgram) {
-      return self.program_->run_steps(query, find_result);
+      return self.program_->run_steps(query, handler, find_result);
     } else {
       return decode_result(std::min(box_result, search_bits(0)));
     }

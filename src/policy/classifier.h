@@ -25,8 +25,10 @@ class Classifier {
   explicit Classifier(const Ruleset& ruleset);
 
   /// A null `query.device_path` stands for any path: the search ends at the first rule that would
-  /// match on some paths only.
-  PolicyMatch find_match(const PolicyQuery<Address>& query) const { return search_(*this, query); }
+  /// match on some paths only, or that has a statement.
+  PolicyMatch find_match(const PolicyQuery<Address>& query, StatementHandler* handler) const {
+    return search_(*this, query, handler);
+  }
   bool distinguishes_paths(const DevicePath& left, const DevicePath& right) const {
     return input_devices_.distinguishes_devices(left.input, right.input) ||
            output_devices_.distinguishes_devices(left.output, right.output);
@@ -38,7 +40,8 @@ class Classifier {
 
   /// `kHasOneWord`: the bit vectors have at most kRulesPerWord rules.
   template <bool kHasProgram, bool kHasOneWord, bool kTestsDevices, bool kHasBoxes>
-  static PolicyMatch search_rules(const Classifier& self, const PolicyQuery<Address>& query);
+  static PolicyMatch search_rules(const Classifier& self, const PolicyQuery<Address>& query,
+                                  StatementHandler* handler);
 
   std::uint64_t find_word(const DevicePath& path) const {
     return input_devices_.find_word(path.input) & output_devices_.find_word(path.output);
@@ -46,7 +49,7 @@ class Classifier {
   void build_bit_vectors(const Ruleset& ruleset, const std::vector<std::uint32_t>& order);
 
   /// The instance of search_rules() that has only what this ruleset needs.
-  PolicyMatch (*search_)(const Classifier&, const PolicyQuery<Address>&);
+  PolicyMatch (*search_)(const Classifier&, const PolicyQuery<Address>&, StatementHandler*);
   BoxClassifier<AddressKey> boxes_;
   FieldIndex<AddressKey> source_addresses_;
   FieldIndex<AddressKey> destination_addresses_;

@@ -4,6 +4,7 @@
 
 #include <functional>
 
+#include "policy/set_codec.h"
 #include "policy/set_index.h"
 
 namespace flowring::policy {
@@ -105,23 +106,37 @@ void ExpressionEvaluator::load_sets(const TableDeclaration& table) {
     NamedSet& set = sets_[entry.first];
     set.declaration = &declaration;
     set.errors = declaration.errors;
-    if (!set.errors.empty()) {
-      continue;
+    if (set.errors.empty() && table.dynamic_set_names.contains(entry.first)) {
+      set.errors.push_back(
+          make_message(declaration.name, "unsupported lookup in a set that a rule changes"));
     }
-    if (table.dynamic_set_names.contains(entry.first)) {
-      set.errors.push_back(make_message(declaration.name, "unsupported set that a rule changes"));
+    if (!declaration.is_evaluated_on_use) {
+      evaluate_named_set(set);
     }
-    errors_.record_failure([&] {
-      if (declaration.types.empty()) {
-        throw_error(declaration.name, "the set has no type");
-      } else if (declaration.types.size() > 1 || declaration.is_verdict_map) {
-        set.groups = group_elements(declaration.element_lists, declaration.types,
-                                    declaration.is_verdict_map);
-      } else if (declaration.find_stored_set() == nullptr) {
-        set.values = evaluate_lists(declaration.element_lists, *declaration.types[0], true);
-      }
-    });
   }
+}
+
+void ExpressionEvaluator::evaluate_named_set(NamedSet& set) {
+  const SetDeclaration& declaration = *set.declaration;
+  if (!declaration.errors.empty() || std::exchange(set.is_evaluated, true)) {
+    return;
+  }
+  errors_.record_failure([&] {
+    if (declaration.types.empty()) {
+      throw_error(declaration.name, "the set has no type");
+    }
+    const bool has_groups = declaration.types.size() > 1 || declaration.is_verdict_map;
+    if (declaration.has_timeouts && (has_groups || !find_stored_type(*declaration.types[0]))) {
+      throw_error(declaration.name, "unsupported timeouts: expected a set of addresses or ports");
+    }
+    if (has_groups) {
+      set.groups =
+          group_elements(declaration.element_lists, declaration.types, declaration.is_verdict_map);
+    } else if (declaration.find_stored_set() == nullptr) {
+      set.values = evaluate_lists(declaration.element_lists, *declaration.types[0], true,
+                                  declaration.has_timeouts);
+    }
+  });
 }
 
 const ExpressionEvaluator::NamedSet& ExpressionEvaluator::get_named_set(const Match& match) {
@@ -130,6 +145,7 @@ const ExpressionEvaluator::NamedSet& ExpressionEvaluator::get_named_set(const Ma
     throw_error(match.expression->source, "the table has no such set");
   }
   NamedSet& set = entry->second;
+  evaluate_named_set(set);
   for (const PolicyMessage& error : std::exchange(set.errors, {})) {
     errors_.add_error(error);
   }
@@ -144,8 +160,9 @@ const ExpressionEvaluator::NamedSet& ExpressionEvaluator::get_named_set(const Ma
 
 ExpressionEvaluator::Values ExpressionEvaluator::evaluate_lists(Expressions lists,
                                                                 const DataType& type,
-                                                                bool allows_large_sets) {
-  ValueList list{type, stored_sets_};
+                                                                bool allows_large_sets,
+                                                                bool allows_timeouts) {
+  ValueList list{.type = type, .stored_sets = stored_sets_, .allows_timeouts = allows_timeouts};
   for (const Expression* expression : lists) {
     count_values(expression->source, expression->value_count);
     list.append_values(*expression, errors_);

@@ -54,10 +54,13 @@ class ExpressionEvaluator {
     std::vector<PolicyMessage> errors;
     Values values;
     std::vector<ElementGroup> groups;
+    bool is_evaluated = false;
   };
 
+  void evaluate_named_set(NamedSet& set);
   const NamedSet& get_named_set(const Match& match);
-  Values evaluate_lists(Expressions lists, const DataType& type, bool allows_large_sets);
+  Values evaluate_lists(Expressions lists, const DataType& type, bool allows_large_sets,
+                        bool allows_timeouts = false);
   std::vector<ElementGroup> group_elements(Expressions lists,
                                            const std::vector<const DataType*>& types, bool is_map);
 

@@ -88,7 +88,7 @@ struct Recover : seq<Rules...> {
   }
 };
 
-// Annotations, which affect no verdict.
+// Statements other than matches and verdicts.
 struct CommentText : sor<Quoted<StringContent>, seq<Skip, Word>> {
   static constexpr auto kError = "expected a string in straight double quotes";
 };
@@ -100,16 +100,25 @@ struct NamedCounter
 struct Argument : sor<Quoted<StringContent>, seq<Skip, opt<one<'$', '@'>>, plus<WordCharacter>>> {
   static constexpr auto kError = "expected an argument";
 };
-struct LogOption : sor<seq<sor<Keyword<"prefix">, Keyword<"level">, Keyword<"group">,
-                               Keyword<"snaplen">, Keyword<"queue-threshold">>,
+template <auto kAction>
+struct CapturedArgument : seq<Skip, Capture<kAction, Require<Argument>>> {};
+struct LogOption : sor<seq<Keyword<"prefix">, CapturedArgument<&Builder::set_log_prefix>>,
+                       seq<Keyword<"group">, CapturedArgument<&Builder::set_log_group>>,
+                       seq<sor<Keyword<"level">, Keyword<"snaplen">, Keyword<"queue-threshold">>,
                            Require<Argument>>,
                        seq<Keyword<"flags">, opt<sor<Keyword<"tcp">, Keyword<"ip">>>,
                            list<Require<Argument>, Punctuation<','>>>> {};
-struct Log : seq<Apply<&Builder::add_log_warning, Keyword<"log">>, star<LogOption>> {};
-struct RateLimit
-    : seq<Apply<&Builder::set_rate_limit, Keyword<"limit">>,
-          opt<Keyword<"rate">, opt<Keyword<"over">>, Skip, plus<digit>, Skip, star<alpha>,
-              Punctuation<'/'>, Argument, opt<Keyword<"burst">, Number, Argument>>> {};
+struct Log : seq<Apply<&Builder::add_statement, Keyword<"log">>, star<LogOption>> {};
+struct Threshold : seq<opt<Apply<&Builder::invert_limit, Keyword<"over">>>,
+                       Apply<&Builder::set_limit_count, plus<digit>>> {
+  static constexpr auto kError = "expected a number";
+};
+struct LimitUnit : Apply<&Builder::set_limit_unit, star<alpha>> {};
+struct RateLimit : seq<Apply<&Builder::add_statement, Keyword<"limit">>,
+                       opt<Keyword<"rate">, Require<Threshold>, LimitUnit,
+                           Require<Punctuation<'/'>>, CapturedArgument<&Builder::set_limit_period>,
+                           opt<Keyword<"burst">, Apply<&Builder::set_limit_burst, Require<Number>>,
+                               CapturedArgument<&Builder::set_limit_unit>>>> {};
 struct FlowOffload : Apply<&Builder::add_offload_warning, Keyword<"flow">,
                            sor<Keyword<"add">, Keyword<"offload">>, Require<Argument>> {};
 struct Annotation : sor<NamedCounter, Counter, Log, RateLimit, FlowOffload> {};
@@ -140,7 +149,12 @@ struct Verdict : sor<Apply<&Builder::push_verdict, SimpleVerdict>,
   static constexpr auto kError = "expected accept, drop, jump, goto, return or continue";
 };
 struct AnonymousSet;
-struct ElementOptions : star<sor<Counter, CommentOption>> {};
+struct Duration : Apply<&Builder::push_literal, NumericLiteral> {
+  static constexpr auto kError = "expected a duration such as 90s or 1d12h";
+};
+struct ElementTimeout : Apply<&Builder::reduce_timed_element,
+                              sor<Keyword<"timeout">, Keyword<"expires">>, Require<Duration>> {};
+struct ElementOptions : star<sor<Counter, CommentOption, ElementTimeout>> {};
 /// Only a verdict is supported, but a variable for an ignored chain may have any value.
 struct MappedValue : sor<Verdict, Concatenation> {
   static constexpr auto kError = Verdict::kError;
@@ -182,13 +196,25 @@ struct MatchStatement
             not_at<sor<SimpleVerdict, ChainVerdict, Keyword<"reject">, Keyword<"comment">>>,
             SelectorName, FurtherSelectors, opt<Apply<&Builder::set_operator, Comparison>>,
             Require<Operand>> {};
+struct KeyedLimit : sor<seq<at<Keyword<"limit">, Keyword<"rate">>, RateLimit>,
+                        seq<Apply<&Builder::add_statement, Keyword<"ct">, Keyword<"count">>,
+                            Require<Threshold>>> {
+  static constexpr auto kError = "unsupported in a set update: expected 'ct count' or 'limit rate'";
+};
+struct SetUpdate
+    : seq<Apply<&Builder::save_updated_set, sor<Keyword<"add">, Keyword<"update">>,
+                Punctuation<'@'>, Word>,
+          Require<Punctuation<'{'>>, Apply<&Builder::add_limit_key, Require<SelectorName>>,
+          opt<sor<Punctuation<'&'>, Keyword<"and">>, Require<Value>>,
+          opt<Keyword<"timeout">, Require<Argument>>,
+          Apply<&Builder::assign_limit_key, Require<KeyedLimit>>, Require<Punctuation<'}'>>> {};
 /// How nft lists `th sport A th dport B`.
 struct PortPairMatch : Apply<&Builder::add_port_pair_match, Keyword<"@th,0,32">, Require<Value>> {};
 struct RejectReply
     : sor<seq<Apply<&Builder::set_reject_protocol, Keyword<"tcp">, at<Keyword<"reset">>>, Argument>,
           seq<Apply<&Builder::set_reject_protocol,
                     sor<Keyword<"icmp">, Keyword<"icmpv6">, Keyword<"icmpx">>>,
-              opt<Keyword<"type">>, Require<Argument>>> {
+              opt<Keyword<"type">>, CapturedArgument<&Builder::set_reject_code>>> {
   static constexpr auto kError = "expected icmp, icmpv6, icmpx or 'tcp reset'";
 };
 struct Reject : seq<Apply<&Builder::push_reject, Keyword<"reject">>,
@@ -202,7 +228,7 @@ struct RuleStart : at<sor<Word, Keyword<"@th,0,32">>> {
 struct RuleBody
     : Recover<&Builder::add_rule_error,
               Apply<&Builder::set_rule_source, Require<RuleStart>,
-                    star<Skip, sor<Annotation, PortPairMatch, MatchStatement>>,
+                    star<Skip, sor<Annotation, SetUpdate, PortPairMatch, MatchStatement>>,
                     opt<Apply<&Builder::set_verdict, sor<Verdict, Reject>>>, opt<CommentOption>>,
               Capture<&Builder::add_rule, Require<StatementEnd>>> {};
 
@@ -229,8 +255,8 @@ struct Block : seq<Apply<&Builder::open_scope, one<'{'>>,
 struct Hook : seq<Keyword<"hook">, Require<Name<&Builder::set_chain_hook>>> {
   static constexpr auto kError = "expected hook";
 };
-struct Priority : seq<Keyword<"priority">, Apply<&Builder::check_chain_priority, Require<Value>>,
-                      opt<Skip, one<'+', '-'>, Require<Number>>> {
+struct Priority : seq<Keyword<"priority">, Apply<&Builder::set_chain_priority, Require<Value>>,
+                      opt<Apply<&Builder::adjust_chain_priority, one<'+', '-'>, Require<Number>>>> {
   static constexpr auto kError = "expected priority";
 };
 /// A chain within a chain is no rule, whose error an input chain would hide.
@@ -243,9 +269,11 @@ struct ChainStatement
 };
 struct Chain : seq<Require<Name<&Builder::declare_chain>>, opt<Block<ChainStatement>>> {};
 
-// Named sets and maps. `size`, `policy` and the flags only select a representation in the kernel.
-struct SetFlag : sor<Keyword<"interval">, Keyword<"constant">> {
-  static constexpr auto kError = "unsupported set flag: expected interval or constant";
+// Named sets and maps. `size`, `policy` and `gc-interval` only concern the kernel's representation.
+struct SetFlag
+    : Apply<&Builder::add_set_flag,
+            sor<Keyword<"interval">, Keyword<"constant">, Keyword<"dynamic">, Keyword<"timeout">>> {
+  static constexpr auto kError = "expected interval, constant, dynamic or timeout";
 };
 struct MappedType : Apply<&Builder::set_verdict_type, Keyword<"verdict">> {
   static constexpr auto kError = "unsupported map: expected verdict";
@@ -255,13 +283,16 @@ struct SetType
                                      list<Require<Name<&Builder::add_type>>, Punctuation<'.'>>>>,
           seq<Keyword<"typeof">,
               Apply<&Builder::assign_set_types, Require<SelectorName>, FurtherSelectors>>> {};
-struct SetStatement : sor<seq<SetType, opt<Punctuation<':'>, Require<MappedType>>>,
-                          seq<Keyword<"flags">, list<Require<SetFlag>, Punctuation<','>>>,
-                          Apply<&Builder::declare_elements, Keyword<"elements">,
-                                Require<Punctuation<'='>>, Require<Operand>>,
-                          seq<Keyword<"size">, Require<Number>>,
-                          seq<Keyword<"policy">, sor<Keyword<"performance">, Keyword<"memory">>>,
-                          Keyword<"auto-merge">, Counter> {
+struct SetStatement
+    : sor<seq<SetType, opt<Punctuation<':'>, Require<MappedType>>>,
+          seq<Keyword<"flags">, list<Require<SetFlag>, Punctuation<','>>>,
+          Apply<&Builder::declare_elements, Keyword<"elements">, Require<Punctuation<'='>>,
+                Require<Operand>>,
+          seq<Keyword<"size">, Require<Number>>,
+          Apply<&Builder::set_default_timeout, Keyword<"timeout">, Require<Duration>>,
+          seq<Keyword<"gc-interval">, Require<Argument>>,
+          seq<Keyword<"policy">, sor<Keyword<"performance">, Keyword<"memory">>>,
+          Keyword<"auto-merge">, Counter> {
   static constexpr auto kError =
       "unsupported in a named set: expected type, flags, elements or '}'";
 };

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <charconv>
 #include <cstring>
+#include <set>
 
 namespace flowring::policy {
 
@@ -35,6 +36,11 @@ SourcePosition LineMap::find_position(std::size_t line) const {
 }
 
 std::vector<PolicyMessage> LineMap::locate_messages(std::vector<PolicyMessage> messages) const {
+  // Several base chains and address families can reach one rule.
+  std::set<std::pair<std::size_t, std::string>> distinct_messages;
+  std::erase_if(messages, [&](const PolicyMessage& message) {
+    return !distinct_messages.emplace(message.line, message.text).second;
+  });
   std::ranges::stable_sort(messages, {}, &PolicyMessage::line);
   for (PolicyMessage& message : messages) {
     const SourcePosition position = find_position(message.line);

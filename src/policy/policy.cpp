@@ -26,33 +26,35 @@ struct StateHandling {
   bool can_accept = false;
 };
 
-bool is_unconditional_except_state(const Rule& rule) {
-  return !rule.tests_fields(policy::kSourceAddress, policy::kProtocol) && !rule.tests_devices() &&
-         rule.set_tests.empty();
-}
-
 StateHandling analyze_state(const Ruleset& ruleset, std::size_t family_index, TrackingState state) {
   bool can_drop = false;
   bool can_accept = false;
   bool has_conditional_rule = false;
   PolicyMatch remainder{ruleset.is_accepted_by_default[family_index],
                         static_cast<std::uint32_t>(ruleset.sources.size())};
+  // Of the conditional rules that continue the search elsewhere.
+  std::size_t max_next_index = 0;
   for (std::size_t index = 0; index < ruleset.rules.size();) {
     const Rule& rule = ruleset.rules[index++];
     if (!rule.applies_to_family(policy::kAddressFamilies[family_index]) ||
         !rule.fields[policy::kState].contains(static_cast<unsigned>(state))) {
       continue;
     }
-    if (!is_unconditional_except_state(rule)) {
-      can_drop = can_drop || rule.is_accepted == false || rule.next_index != 0;
-      can_accept = can_accept || rule.is_accepted == true || rule.next_index != 0;
+    if (!rule.tests_only_state_and_family() || !rule.statements.empty()) {
+      can_drop = can_drop || (rule.is_accepted == false && rule.next_index == 0);
+      can_accept = can_accept || rule.is_accepted == true;
+      max_next_index = std::max<std::size_t>({max_next_index, rule.next_index, rule.failure_index});
       has_conditional_rule = true;
-    } else if (rule.next_index != 0) {
-      index = rule.next_index;
-    } else {
+      continue;
+    }
+    if (max_next_index >= index) {  // Some packets reach rules that this search skips.
+      can_drop = can_accept = true;
+    }
+    if (rule.next_index == 0) {
       remainder = {rule.is_accepted == true, rule.source_index};
       break;
     }
+    index = rule.next_index;
   }
   return {remainder, can_drop || !remainder.is_accepted, has_conditional_rule,
           can_accept || remainder.is_accepted};
@@ -101,8 +103,18 @@ struct Policy::Classifiers {
 
 Policy::Policy(const Ruleset& ruleset)
     : classifiers_(std::make_unique<const Classifiers>(ruleset)),
+      reject_replies_(ruleset.reject_replies),
       counter_uses_(ruleset.counter_uses),
+      limits_(ruleset.limits),
+      logs_(ruleset.logs),
       warnings_(ruleset.warnings) {
+  if (ruleset.pre_tracking_rule_count != 0) {
+    Ruleset first_rules;
+    first_rules.rules.assign(
+        ruleset.rules.begin(),
+        ruleset.rules.begin() + static_cast<std::ptrdiff_t>(ruleset.pre_tracking_rule_count));
+    pre_tracking_classifiers_ = std::make_unique<const Classifiers>(first_rules);
+  }
   constexpr std::size_t kMaxCachedBytes = std::size_t{64} << 10U;
   is_small_ =
       ruleset.rules.size() <= policy::kRulesPerWord && get_classifier_bytes() <= kMaxCachedBytes &&
@@ -138,11 +150,20 @@ Policy::Policy(const Ruleset& ruleset)
 Policy::~Policy() = default;
 
 template <typename Address>
-PolicyMatch Policy::evaluate(const PolicyQuery<Address>& query,
-                             StatementHandler* /*handler*/) const {
-  return std::get<Classifier<Address>>(classifiers_->by_family).find_match(query);
+PolicyMatch Policy::evaluate(const PolicyQuery<Address>& query, StatementHandler* handler) const {
+  return std::get<Classifier<Address>>(classifiers_->by_family).find_match(query, handler);
 }
 
+template <typename Address>
+bool Policy::drops_before_tracking(const PolicyQuery<Address>& query) const {
+  return pre_tracking_classifiers_ &&
+         !std::get<Classifier<Address>>(pre_tracking_classifiers_->by_family)
+              .find_match(query, nullptr)
+              .is_accepted;
+}
+
+template bool Policy::drops_before_tracking(const PolicyQuery<Ipv4Address>&) const;
+template bool Policy::drops_before_tracking(const PolicyQuery<Ipv6Address>&) const;
 template PolicyMatch Policy::evaluate(const PolicyQuery<Ipv4Address>&, StatementHandler*) const;
 template PolicyMatch Policy::evaluate(const PolicyQuery<Ipv6Address>&, StatementHandler*) const;
 

@@ -70,6 +70,16 @@ class Policy {
   PolicyMatch evaluate(const PolicyQuery<Address>& query,
                        StatementHandler* handler = nullptr) const;
 
+  /// True if a chain on the hook prerouting drops the packet before it can change its record.
+  template <typename Address>
+  bool drops_before_tracking(const PolicyQuery<Address>& query) const;
+  /// Returns null unless the rule, which may be the default, is a `reject`.
+  const RejectReply* find_reject_reply(std::uint32_t rule_index) const {
+    return rule_index < reject_replies_.size() && reject_replies_[rule_index]
+               ? &*reject_replies_[rule_index]
+               : nullptr;
+  }
+
   const std::vector<Limit>& get_limits() const { return limits_; }
   const std::vector<LogStatement>& get_logs() const { return logs_; }
 
@@ -130,6 +140,9 @@ class Policy {
   };
 
   std::unique_ptr<const Classifiers> classifiers_;
+  /// Null without such rules.
+  std::unique_ptr<const Classifiers> pre_tracking_classifiers_;
+  std::vector<std::optional<RejectReply>> reject_replies_;
   std::optional<std::uint32_t> established_rule_index_;
   std::optional<PolicyMatch> invalid_match_;
   bool can_accept_invalid_ = true;

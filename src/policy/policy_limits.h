@@ -22,6 +22,8 @@ inline constexpr std::size_t kMaxValueCount = 1'000'000;
 inline constexpr std::size_t kMaxNestingDepth = 16;
 /// The bit vectors of one packet field in one address family.
 inline constexpr std::size_t kMaxFieldIndexBytes = std::size_t{16} << 20U;
+/// That of Linux.
+inline constexpr std::size_t kMaxLogPrefixLength = 127;
 
 inline constexpr std::size_t kMaxErrorCount = 1000;
 

@@ -10,7 +10,8 @@ namespace {
 
 bool has_same_effect(const Rule& left, const Rule& right) {
   return static_cast<const Condition&>(left) == right && left.is_accepted == right.is_accepted &&
-         (left.next_index == 0) == (right.next_index == 0);
+         (left.next_index == 0) == (right.next_index == 0) &&
+         (left.failure_index == 0) == (right.failure_index == 0);
 }
 
 void add_dropping_rule(const Condition& condition, Ruleset& filter) {
@@ -61,16 +62,18 @@ void add_changed_rules(const std::vector<Rule>& previous, const std::vector<Rule
           .second -
       next.rbegin();
   // For each list, where its common rules continue, counted in common rules.
-  std::array<std::vector<std::size_t>, 2> targets;
+  std::array<std::vector<std::pair<std::size_t, std::size_t>>, 2> targets;
   for (const bool is_next : {false, true}) {
     const std::vector<Rule>& rules = is_next ? next : previous;
     const std::size_t suffix_start = rules.size() - suffix_length;
     for (std::size_t index = 0; index < rules.size(); ++index) {
       bool is_changed = index >= prefix_length && index < suffix_start;
       if (!is_changed) {
-        const std::size_t next_index = rules[index].next_index;
-        const std::size_t target =
-            next_index - (std::clamp(next_index, prefix_length, suffix_start) - prefix_length);
+        const auto count_common_rules = [&](std::size_t end) {
+          return end - (std::clamp(end, prefix_length, suffix_start) - prefix_length);
+        };
+        const std::pair target(count_common_rules(rules[index].next_index),
+                               count_common_rules(rules[index].failure_index));
         is_changed = is_next && target != targets[0][targets[1].size()];
         targets[is_next ? 1 : 0].push_back(target);
       }
@@ -82,7 +85,9 @@ void add_changed_rules(const std::vector<Rule>& previous, const std::vector<Rule
 }
 
 bool skips_rules(const Ruleset& ruleset) {
-  return std::ranges::any_of(ruleset.rules, [](const Rule& rule) { return rule.next_index != 0; });
+  return std::ranges::any_of(ruleset.rules, [](const Rule& rule) {
+    return rule.next_index != 0 || rule.failure_index != 0;
+  });
 }
 
 }  // namespace

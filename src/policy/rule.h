@@ -71,8 +71,20 @@ struct Condition {
     return !std::ranges::all_of(&fields[first], &fields[last] + 1, &IntervalSet::is_universal);
   }
   bool tests_devices() const { return tests_fields(kInputName, kOutputGroup); }
+  bool tests_only_state_and_family() const {
+    return !tests_fields(kSourceAddress, kProtocol) && !tests_devices() && set_tests.empty();
+  }
 
   bool operator==(const Condition&) const = default;
+};
+
+/// A limit or a log in one rule.
+struct Statement {
+  enum class Kind : std::uint8_t { kLog, kWithinLimit, kOverLimit };
+
+  Kind kind;
+  /// Of Ruleset::logs or Ruleset::limits.
+  std::uint32_t index;
 };
 
 /// A written rule, or one of several that it expands to.
@@ -84,6 +96,10 @@ struct Rule : Condition {
   /// PolicyMatch::rule_index of the packets that it decides.
   std::uint32_t source_index = 0;
   Token source = {};
+  /// They run after a match, until a limit's condition is false.
+  std::vector<Statement> statements = {};
+  /// The later rule from which the search then continues. 0 if no statement is a limit.
+  std::uint32_t failure_index = 0;
 
   bool applies_to_family(std::uint8_t family) const {
     return is_accepted.has_value() && fields[kFamily].contains(family);

@@ -78,31 +78,43 @@ class RuleExpander {
       : declaration_(declaration),
         evaluator_(evaluator),
         has_protocol_context_(!families.contains(kIpv4Family, kIpv6Family)) {
-    Branch& branch = rule_.branches.emplace_back();
-    branch.condition.fields[kFamily] = families;
-    branch.verdict = declaration.verdict;
+    condition_.fields[kFamily] = families;
+    rule_.declaration = &declaration;
   }
 
-  ExpandedRule expand_rule(std::vector<PolicyMessage>& warnings) && {
-    Condition& condition = rule_.branches[0].condition;
-    for (const Match& match : declaration_.matches) {
-      add_dependencies(match, condition);
-      if (!has_groups(match)) {
-        add_match(match, condition);
+  ExpandedRule expand_rule(std::span<const CompiledStatement> statements,
+                           std::vector<PolicyMessage>& warnings) && {
+    std::size_t statement_index = 0;
+    for (std::size_t match_count = 0;; ++match_count) {
+      for (; statement_index < statements.size() &&
+             declaration_.statements[statement_index].match_count == match_count;
+           ++statement_index) {
+        stage_.statements.push_back(statements[statement_index]);
       }
-    }
-    add_reject_dependency(condition);
-    if (!declaration_.flow_offload.text.empty()) {
-      // Linux leaves the rule at `flow add` unless it offloads the packet's connection.
-      condition.fields[kState].intersect_with(make_state_set({TrackingState::kEstablished}));
-    }
-    for (const Match& match : declaration_.matches) {
+      if (match_count == declaration_.matches.size()) {
+        break;
+      }
+      if (!stage_.statements.empty()) {
+        rule_.earlier_stages.push_back(finish_stage(nullptr));
+      }
+      const Match& match = declaration_.matches[match_count];
+      add_dependencies(match, condition_);
       if (has_groups(match)) {
         add_groups(match);
+      } else if (match.expression != nullptr) {
+        add_match(match, condition_);
       }
     }
-    if (raw_port_match_ != nullptr) {
-      restrict_to_port_protocols(raw_port_match_->source, warnings);
+    add_reject_dependency();
+    if (!declaration_.flow_offload.text.empty()) {
+      // Linux leaves the rule at `flow add` unless it offloads the packet's connection.
+      condition_.fields[kState].intersect_with(make_state_set({TrackingState::kEstablished}));
+    }
+    static_cast<RuleStage&>(rule_) = finish_stage(declaration_.verdict);
+    if (is_restricted_to_ports_) {
+      warnings.push_back(
+          make_message(raw_port_match_->source,
+                       "matches only TCP, UDP and SCTP: state this with 'meta l4proto'"));
     }
     return std::move(rule_);
   }
@@ -151,14 +163,38 @@ class RuleExpander {
     }
   }
 
-  void add_reject_dependency(Condition& condition) const {
+  /// nft puts this match at the start of the rule, unless another match implies it.
+  void add_reject_dependency() {
     const Token& protocol = declaration_.reject_protocol;
-    if (protocol.text == "tcp") {
-      require_protocol(protocol, kProtocol, IPPROTO_TCP, condition);
-    } else if (protocol.text == "icmp" || protocol.text == "icmpv6") {
-      const std::uint8_t family = protocol.text == "icmp" ? kIpv4Family : kIpv6Family;
-      require_protocol(protocol, kFamily, family, condition);
+    if (protocol.text.empty() || protocol.text == "icmpx") {
+      return;
     }
+    const Field field = protocol.text == "tcp" ? kProtocol : kFamily;
+    const std::uint8_t family = protocol.text == "icmp" ? kIpv4Family : kIpv6Family;
+    const std::uint8_t value = field == kProtocol ? std::uint8_t{IPPROTO_TCP} : family;
+    if (condition_.fields[field] == IntervalSet(value, value)) {
+      return;
+    }
+    require_protocol(protocol, field, value, condition_);
+    for (RuleStage& stage : rule_.earlier_stages) {
+      for (Branch& branch : stage.branches) {
+        branch.condition.fields[field].intersect_with({value, value});
+      }
+    }
+  }
+
+  RuleStage finish_stage(const Expression* verdict) {
+    const bool is_copied = has_groups_ || !rule_.earlier_stages.empty();
+    for (Branch branch : group_branches_) {
+      branch.condition.intersect_with(condition_);
+      branch.verdict = branch.verdict != nullptr ? branch.verdict : verdict;
+      evaluator_.count_values(declaration_.source, is_copied ? branch.condition.count_values() : 0);
+      if (raw_port_match_ != nullptr) {
+        restrict_to_port_protocols(branch.condition.fields[kProtocol]);
+      }
+      stage_.branches.push_back(std::move(branch));
+    }
+    return std::exchange(stage_, {});
   }
 
   void restrict_field(const Selector& selector, IntervalSet values, Condition& condition) {
@@ -198,7 +234,7 @@ class RuleExpander {
     if (match.comparison > Operator::kNotEqual && match.comparison != Operator::kVerdictMap) {
       throw_error(match.source, "a concatenation supports only '==' and '!='");
     }
-    std::vector<Branch> branches;
+    decltype(group_branches_) branches;
     for (const ElementGroup& group : evaluator_.evaluate_groups(match)) {
       Condition condition;
       for (std::size_t index = 0; index < group.keys.size(); ++index) {
@@ -206,38 +242,32 @@ class RuleExpander {
       }
       if (match.comparison == Operator::kNotEqual) {
         evaluator_.count_values(match.source, condition.count_values());
-        rule_.exclusions.push_back(std::move(condition));
+        stage_.exclusions.push_back(std::move(condition));
         continue;
       }
-      for (const Branch& parent : rule_.branches) {
+      for (const Branch& parent : group_branches_) {
         Branch& branch = branches.emplace_back(parent);
         branch.condition.intersect_with(condition);
         branch.verdict = group.verdict != nullptr ? group.verdict : parent.verdict;
-        evaluator_.count_values(match.source, branch.condition.count_values());
+        // finish_stage() counts those of the last concatenation or map.
+        evaluator_.count_values(match.source, parent.condition.count_values());
         check_limit(match.source, "expanded_rule_count", branches.size(), kMaxRuleCount);
       }
     }
     if (match.comparison != Operator::kNotEqual) {
-      rule_.branches = std::move(branches);
+      group_branches_ = std::move(branches);
+      has_groups_ = true;
     }
   }
 
   /// A descriptor has no raw header bytes for `th` to read in other protocols.
-  void restrict_to_port_protocols(const Token& source, std::vector<PolicyMessage>& warnings) {
-    bool is_restricted = false;
-    for (Branch& branch : rule_.branches) {
-      IntervalSet& protocols = branch.condition.fields[kProtocol];
-      const IntervalSet written_protocols = protocols;
-      add_dependency(source, protocols,
-                     IntervalSet({{IPPROTO_TCP, IPPROTO_TCP},
-                                  {IPPROTO_UDP, IPPROTO_UDP},
-                                  {IPPROTO_SCTP, IPPROTO_SCTP}}));
-      is_restricted = is_restricted || protocols != written_protocols;
-    }
-    if (is_restricted) {
-      warnings.push_back(
-          make_message(source, "matches only TCP, UDP and SCTP: state this with 'meta l4proto'"));
-    }
+  void restrict_to_port_protocols(IntervalSet& protocols) {
+    const IntervalSet written_protocols = protocols;
+    add_dependency(raw_port_match_->source, protocols,
+                   IntervalSet({{IPPROTO_TCP, IPPROTO_TCP},
+                                {IPPROTO_UDP, IPPROTO_UDP},
+                                {IPPROTO_SCTP, IPPROTO_SCTP}}));
+    is_restricted_to_ports_ = is_restricted_to_ports_ || protocols != written_protocols;
   }
 
   const RuleDeclaration& declaration_;
@@ -246,14 +276,21 @@ class RuleExpander {
   std::bitset<kFieldCount> named_fields_;  ///< See names_protocol().
   /// The first match of `th sport` or `th dport`.
   const Match* raw_port_match_ = nullptr;
+  bool is_restricted_to_ports_ = false;
+  /// Of the matches so far: those of one field, and the combinations of the others.
+  Condition condition_;
+  boost::container::small_vector<Branch, 1> group_branches_{Branch{}};
+  bool has_groups_ = false;
+  RuleStage stage_;
   ExpandedRule rule_;
 };
 
 }  // namespace
 
 ExpandedRule expand_rule(const RuleDeclaration& declaration, const IntervalSet& families,
+                         std::span<const CompiledStatement> statements,
                          ExpressionEvaluator& evaluator, std::vector<PolicyMessage>& warnings) {
-  return RuleExpander(declaration, families, evaluator).expand_rule(warnings);
+  return RuleExpander(declaration, families, evaluator).expand_rule(statements, warnings);
 }
 
 }  // namespace flowring::policy

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "policy/chain_checks.h"
 #include "policy/chain_flattener.h"
 
 namespace flowring::policy {
@@ -30,7 +31,9 @@ bool has_effect(const ChainDeclaration& chain) {
 class RulesetBuilder {
  public:
   RulesetBuilder(const StoredSets& stored_sets, ErrorList& errors, bool inlines_sets)
-      : errors_(errors), evaluator_(stored_sets, errors, inlines_sets) {}
+      : errors_(errors),
+        evaluator_(stored_sets, errors, inlines_sets),
+        statement_compiler_(errors, warnings_) {}
 
   Ruleset build_ruleset(const Script& script) && {
     for (const auto& [key, table] : script.tables) {
@@ -44,8 +47,9 @@ class RulesetBuilder {
                   "the policy has no chain with 'hook forward'");
     }
     for (std::size_t index = 0; index < kAddressFamilies.size(); ++index) {
-      if (std::ranges::none_of(forward_chains_, [&](const ResolvedChain* chain) {
-            return chain->families.contains(kAddressFamilies[index]);
+      if (std::ranges::none_of(base_chains_, [&](const ResolvedChain* chain) {
+            return chain->declaration->hook.text == "forward" &&
+                   chain->families.contains(kAddressFamilies[index]);
           })) {
         warnings_.push_back({{},
                              0,
@@ -53,7 +57,7 @@ class RulesetBuilder {
                                          kFamilyNames[index])});
       }
     }
-    Ruleset ruleset = flatten_chains(forward_chains_, evaluator_);
+    Ruleset ruleset = flatten_chains(base_chains_, evaluator_);
     ruleset.warnings = std::move(warnings_);
     return ruleset;
   }
@@ -65,10 +69,12 @@ class RulesetBuilder {
     evaluator_.load_sets(table);
     for (const auto& [name, chain] : table.chains) {
       has_forward_chain_ = has_forward_chain_ || chain.hook.text == "forward";
-      if (chain.hook.text == "forward" && has_effect(chain)) {
-        forward_chains_.push_back(&resolve_chain(chain, 1));
-      } else if (chain.hook.text == "prerouting" || chain.hook.text == "postrouting") {
-        report_drops(resolve_chain(chain, 1), chain.hook.text);
+      if ((chain.hook.text == "forward" && has_effect(chain)) || chain.hook.text == "prerouting" ||
+          chain.hook.text == "postrouting") {
+        ResolvedChain& resolved_chain = resolve_chain(chain, 1);
+        if (check_base_chain(resolved_chain, errors_, warnings_)) {
+          base_chains_.push_back(&resolved_chain);
+        }
       }
     }
     for (const auto& [name, chain] : table.chains) {
@@ -87,7 +93,7 @@ class RulesetBuilder {
   }
 
   /// `depth` counts the chains from the base chain to this one.
-  const ResolvedChain& resolve_chain(const ChainDeclaration& declaration, std::size_t depth) {
+  ResolvedChain& resolve_chain(const ChainDeclaration& declaration, std::size_t depth) {
     ResolvedChain& chain = chains_[&declaration];
     if (chain.declaration != nullptr) {
       return chain;
@@ -105,6 +111,8 @@ class RulesetBuilder {
     chain.height = 1;
     for (const auto& [name, target] : chain.targets) {
       chain.height = std::max(chain.height, 1 + target->height);
+      chain.has_statements = chain.has_statements || target->has_statements;
+      chain.has_reject = chain.has_reject || target->has_reject;
     }
     return chain;
   }
@@ -115,12 +123,19 @@ class RulesetBuilder {
         errors_.add_error(make_message(name, "the table has no such counter"));
       }
     }
-    const ExpandedRule& rule =
-        chain.rules.emplace_back(expand_rule(declaration, chain.families, evaluator_, warnings_));
-    expanded_rule_count_ += rule.exclusions.size() + rule.branches.size();
+    const std::vector statements = statement_compiler_.compile_statements(
+        declaration, *table_, chain.table_name, chain.declaration->name.text);
+    ExpandedRule& rule = chain.rules.emplace_back(
+        expand_rule(declaration, chain.families, statements, evaluator_, warnings_));
+    rule.reject_reply = compile_reject_reply(declaration, errors_);
+    chain.has_statements = chain.has_statements || !statements.empty();
+    chain.has_reject = chain.has_reject || declaration.is_reject;
+    ExpandedRule::visit_stages(rule, [&](const RuleStage& stage) {
+      expanded_rule_count_ += stage.exclusions.size() + stage.branches.size();
+    });
     check_limit(declaration.source, "expanded_rule_count", expanded_rule_count_, kMaxRuleCount);
     warnings_.insert(warnings_.end(), declaration.warnings.begin(), declaration.warnings.end());
-    if (declaration.warnings.empty() && !rule.branches.empty() &&
+    if (declaration.warnings.empty() && declaration.statements.empty() && !rule.branches.empty() &&
         rule.branches[0].verdict == nullptr) {
       warnings_.push_back(make_message(
           declaration.source, "the rule has no verdict, so it decides and counts no packet"));
@@ -141,7 +156,7 @@ class RulesetBuilder {
       throw_error(verdict.source, "the target has a hook or a policy: expected a regular chain");
     }
     check_limit(verdict.source, "nesting_depth", depth + 1, kMaxNestingDepth);
-    const ResolvedChain& target = resolve_chain(entry->second, depth + 1);
+    ResolvedChain& target = resolve_chain(entry->second, depth + 1);
     if (target.height == 0) {
       throw_error(verdict.source, "the jumps form a loop");
     }
@@ -149,34 +164,13 @@ class RulesetBuilder {
     chain.targets.emplace(entry->first, &target);
   }
 
-  /// On the other hooks of a forwarded packet, `ct state` and the devices have other values.
-  void report_drops(const ResolvedChain& chain, std::string_view hook) {
-    if (!chains_checked_for_drops_.insert(&chain).second) {
-      return;
-    }
-    const std::string reason = fmt::format("unsupported on hook {}: drop in a forward chain", hook);
-    if (!chain.declaration->is_accepted_by_default) {
-      errors_.add_error(make_message({"policy drop", chain.declaration->hook.line}, reason));
-    }
-    for (const ExpandedRule& rule : chain.rules) {
-      const auto drop = std::ranges::find_if(rule.branches, [](const Branch& branch) {
-        return branch.verdict != nullptr && branch.verdict->source.text == "drop";
-      });
-      if (drop != rule.branches.end()) {
-        errors_.add_error(make_message(drop->verdict->source, reason));
-      }
-    }
-    for (const auto& [name, target] : chain.targets) {
-      report_drops(*target, hook);
-    }
-  }
-
   ErrorList& errors_;
   ExpressionEvaluator evaluator_;
   std::vector<PolicyMessage> warnings_;
   std::map<const ChainDeclaration*, ResolvedChain> chains_;
-  std::vector<const ResolvedChain*> forward_chains_;
-  std::set<const ResolvedChain*> chains_checked_for_drops_;
+  StatementCompiler statement_compiler_;
+  /// Those that decide packets.
+  std::vector<const ResolvedChain*> base_chains_;
   std::size_t expanded_rule_count_ = 0;
   bool has_forward_chain_ = false;
   const TableDeclaration* table_ = nullptr;
@@ -187,7 +181,7 @@ class RulesetBuilder {
 
 bool Ruleset::is_first_match_list() const {
   return rules.size() == sources.size() && std::ranges::all_of(rules, [&](const Rule& rule) {
-           return rule.next_index == 0 && rule.set_tests.empty() &&
+           return rule.next_index == 0 && rule.set_tests.empty() && rule.statements.empty() &&
                   rule.source_index == &rule - rules.data();
          });
 }

@@ -27,6 +27,12 @@ struct Ruleset {
   /// The written rules that forwarded packets can reach.
   std::vector<Token> sources;
   std::vector<CounterUse> counter_uses;
+  std::vector<Limit> limits;
+  std::vector<LogStatement> logs;
+  /// By source index.
+  std::vector<std::optional<RejectReply>> reject_replies;
+  /// The rules of chains that run before connection tracking come first.
+  std::size_t pre_tracking_rule_count = 0;
   LineMap line_map{""};
   std::vector<PolicyMessage> warnings;
 };

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <cstdint>
 #include <deque>
 #include <map>
@@ -27,6 +28,7 @@ struct Expression {
     kStoredSet,      ///< `$N`
     kConcatenation,  ///< `left . right`, where `left` may be another.
     kMapping,        ///< `key : verdict`
+    kTimedElement,   ///< `element timeout DURATION` or `element expires DURATION`
     kVerdict,        ///< `jump` and `goto` have the chain as their operand.
   };
 
@@ -55,16 +57,43 @@ struct Match {
   /// More than one in a concatenation.
   boost::container::small_vector<const Selector*, 1> selectors;
   Operator comparison = Operator::kImplicit;
+  /// Null for the key of a limit, which only implies its address family.
   const Expression* expression = nullptr;
+};
+
+/// `log`, `limit rate` or `ct count`. An absent part has an empty text.
+struct StatementDeclaration {
+  /// `log`, `limit` or `ct count`.
+  Token keyword;
+  /// The number of the rule's matches that precede it.
+  std::size_t match_count = 0;
+
+  std::string log_prefix = {};
+  std::optional<Token> log_group = {};
+
+  bool is_over = false;
+  Token count = {};
+  /// `bytes` or a multiple, of the rate or the burst.
+  Token byte_unit = {};
+  Token period = {};
+  Token burst = {};
+  /// Of `add @SET { KEY & MASK ... }`.
+  Token set_name = {};
+  const Selector* key = nullptr;
+  const Expression* key_mask = nullptr;
+
+  bool is_log() const { return keyword.text == "log"; }
 };
 
 struct RuleDeclaration {
   Token source;
   std::vector<Match> matches;
+  std::vector<StatementDeclaration> statements;
   const Expression* verdict = nullptr;
+  bool is_reject = false;
   /// The word after `reject with`, which restricts the rule to that protocol's packets.
   Token reject_protocol;
-  Token rate_limit;
+  Token reject_code;
   Token flow_offload;
   std::vector<Token> counter_names;
   std::vector<PolicyMessage> warnings;
@@ -74,6 +103,8 @@ struct ChainDeclaration {
   Token name;
   /// Empty for a regular chain.
   Token hook;
+  Token type;
+  std::int64_t priority = 0;
   bool is_accepted_by_default = true;
   std::deque<RuleDeclaration> rules;
   /// Of the rules that could not be parsed. They count only if a forwarded packet can reach them.
@@ -92,6 +123,13 @@ struct SetDeclaration {
   Token name;
   std::vector<const DataType*> types;
   bool is_verdict_map = false;
+  /// It has `flags dynamic` or any timeout. In a stored policy, such a set may have invalid
+  /// elements if no rule uses it.
+  bool is_evaluated_on_use = false;
+  /// `flags timeout` or `timeout`
+  bool has_timeouts = false;
+  /// Of the elements that have no timeout of their own.
+  std::optional<std::chrono::seconds> default_timeout;
   std::vector<const Expression*> element_lists;
   /// The statements that added elements, including those that were flushed since.
   std::vector<Token> element_statements;

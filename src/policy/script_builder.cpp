@@ -3,6 +3,7 @@
 #include "policy/value_parser.h"
 
 #include <algorithm>
+#include <cctype>
 #include <utility>
 
 #include "policy/policy_limits.h"
@@ -30,6 +31,11 @@ constexpr std::pair<std::string_view, Operator> kOperators[] = {
     {"vmap", Operator::kVerdictMap},
 };
 
+constexpr std::pair<std::string_view, int> kPriorities[] = {
+    {"raw", -300}, {"mangle", -150}, {"dstnat", -100},
+    {"filter", 0}, {"security", 50}, {"srcnat", 100},
+};
+
 constexpr std::string_view kUndefinedVariableReason = "undefined variable";
 
 bool is_any_of(std::string_view text, std::initializer_list<std::string_view> candidates) {
@@ -47,8 +53,21 @@ auto* get_declaration(Map& declarations, const typename Map::key_type& key, cons
 
 /// Returns whether `rule` decides every packet that reaches its statement `token`.
 bool decides_all_packets(const RuleDeclaration& rule, const Token& token) {
+  const auto precedes_token = [&](const Token& other) {
+    return other.text.data() < token.text.data();
+  };
   return rule.verdict != nullptr && is_any_of(rule.verdict->source.text, {"accept", "drop"}) &&
-         (rule.matches.empty() || rule.matches.back().source.text.data() < token.text.data());
+         std::ranges::all_of(rule.matches, precedes_token, &Match::source) &&
+         std::ranges::all_of(rule.statements, [&](const StatementDeclaration& statement) {
+           return statement.is_log() || precedes_token(statement.keyword);
+         });
+}
+
+/// Parses an optional sign, white space and a number.
+std::int64_t parse_priority(std::string_view text) {
+  const std::size_t start = std::min(text.size(), text.find_first_of("0123456789"));
+  const auto magnitude = static_cast<std::uint32_t>(parse_number(text.substr(start)).value_or(0));
+  return text.starts_with('-') ? -std::int64_t{magnitude} : magnitude;
 }
 
 void clear_rules(ChainDeclaration& chain) {
@@ -144,14 +163,30 @@ void ScriptBuilder::push_literal(const Token& token) {
 
 void ScriptBuilder::push_prefix(const Token& token) { reduce_expression(Kind::kPrefix, token, 0); }
 
-void ScriptBuilder::push_variable(const Token& token) {
+const Expression* ScriptBuilder::find_variable(std::string_view name) const {
   for (auto scope = scopes_.rbegin(); scope != scopes_.rend(); ++scope) {
-    if (const auto variable = scope->find(token.text.substr(1)); variable != scope->end()) {
-      stack_.push_back({variable->second, token});
-      return;
+    if (const auto variable = scope->find(name); variable != scope->end()) {
+      return variable->second;
     }
   }
-  throw_error(token, kUndefinedVariableReason);
+  return nullptr;
+}
+
+Token ScriptBuilder::resolve_argument(const Token& token) const {
+  if (token.text.starts_with('"')) {
+    return {token.text.substr(1, token.text.size() - 2), token.line};
+  }
+  const Expression* const value =
+      token.text.starts_with('$') ? find_variable(token.text.substr(1)) : nullptr;
+  return value != nullptr ? Token{value->source.text, token.line} : token;
+}
+
+void ScriptBuilder::push_variable(const Token& token) {
+  const Expression* const value = find_variable(token.text.substr(1));
+  if (value == nullptr) {
+    throw_error(token, kUndefinedVariableReason);
+  }
+  stack_.push_back({value, token});
 }
 
 void ScriptBuilder::push_set_reference(const Token& token) {
@@ -188,6 +223,11 @@ void ScriptBuilder::reduce_range(const Token& suffix) {
 
 void ScriptBuilder::reduce_flag_list(const Token& suffix) {
   reduce_binary_expression(Kind::kFlagList, suffix);
+}
+
+void ScriptBuilder::reduce_timed_element(const Token& suffix) {
+  reduce_binary_expression(Kind::kTimedElement, suffix);
+  has_timed_element_ = true;
 }
 
 void ScriptBuilder::begin_anonymous_set(const Token& token) {
@@ -263,9 +303,21 @@ void ScriptBuilder::assign_set_types(const Token& token) {
   set_->types = std::exchange(types_, {});
 }
 
+void ScriptBuilder::add_set_flag(const Token& flag) {
+  set_->is_evaluated_on_use =
+      set_->is_evaluated_on_use || is_any_of(flag.text, {"dynamic", "timeout"});
+  set_->has_timeouts = set_->has_timeouts || flag.text == "timeout";
+}
+
+void ScriptBuilder::set_default_timeout(const Token& /*token*/) {
+  set_->default_timeout = parse_duration(pop_expression()->source);
+  set_->has_timeouts = set_->is_evaluated_on_use = true;
+}
+
 void ScriptBuilder::add_elements(const Token& statement) {
   set_->element_lists.push_back(pop_expression());
   set_->element_statements.push_back(statement);
+  set_->is_evaluated_on_use = std::exchange(has_timed_element_, false) || set_->is_evaluated_on_use;
 }
 
 void ScriptBuilder::declare_elements(const Token& statement) {
@@ -304,15 +356,25 @@ void ScriptBuilder::set_chain_hook(const Token& token) {
     throw_error(name_, "unsupported chain type: expected filter");
   }
   chain_->hook = token;
+  chain_->type = name_;
 }
 
-// Every chain must accept a packet, so their order changes no verdict.
-void ScriptBuilder::check_chain_priority(const Token& /*token*/) {
+void ScriptBuilder::set_chain_priority(const Token& /*token*/) {
   const Token& value = pop_expression()->source;
-  if (value.text.find_first_not_of("-0123456789") != std::string_view::npos &&
-      !is_any_of(value.text, {"raw", "mangle", "dstnat", "filter", "security", "srcnat"})) {
+  for (const auto& [name, priority] : kPriorities) {
+    if (name == value.text) {
+      chain_->priority = priority;
+      return;
+    }
+  }
+  if (value.text.find_first_not_of("-0123456789") != std::string_view::npos) {
     throw_error(value, "expected a priority name or number");
   }
+  chain_->priority = parse_priority(value.text);
+}
+
+void ScriptBuilder::adjust_chain_priority(const Token& offset) {
+  chain_->priority += parse_priority(offset.text);
 }
 
 void ScriptBuilder::set_chain_policy(const Token& /*token*/) {
@@ -374,8 +436,54 @@ void ScriptBuilder::add_port_pair_match(const Token& token) {
   }
 }
 
-void ScriptBuilder::add_log_warning(const Token& token) {
-  rule_.warnings.push_back(make_message(token, "has no effect: no packet is logged"));
+void ScriptBuilder::add_statement(const Token& keyword) {
+  rule_.statements.push_back({keyword, rule_.matches.size()});
+}
+
+// nft also replaces variables between quotes.
+void ScriptBuilder::set_log_prefix(const Token& token) {
+  std::string& prefix = get_statement().log_prefix;
+  prefix.clear();
+  for (std::string_view text = resolve_argument(token).text;
+       !text.empty() && prefix.size() <= kMaxLogPrefixLength;) {
+    const auto is_name_character = [](unsigned char character) {
+      return std::isalnum(character) != 0 || character == '_';
+    };
+    const std::string_view part(text.begin(),
+                                std::find_if_not(text.begin() + 1, text.end(), is_name_character));
+    prefix += part.starts_with('$') ? resolve_argument({part}).text : part;
+    text.remove_prefix(part.size());
+  }
+  if (prefix.size() > kMaxLogPrefixLength) {
+    errors_.add_load_error(make_message(token, "expected a log prefix of at most 127 bytes"));
+    prefix.resize(kMaxLogPrefixLength);
+  }
+}
+
+void ScriptBuilder::set_limit_unit(const Token& token) {
+  if (!token.text.empty() && token.text != "packets") {
+    get_statement().byte_unit = token;
+  }
+}
+
+void ScriptBuilder::save_updated_set(const Token& token) {
+  updated_set_name_ = {token.text.substr(token.text.rfind('@') + 1), token.line};
+}
+
+void ScriptBuilder::add_limit_key(const Token& token) {
+  if (match_.selectors[0]->field > kDestinationAddress) {
+    throw_error(token, "unsupported key of a limit: expected a source or destination address");
+  }
+  stack_.push_back({nullptr, token});
+  add_match(token);
+}
+
+void ScriptBuilder::assign_limit_key(const Token& /*token*/) {
+  StatementDeclaration& statement = get_statement();
+  statement.set_name = updated_set_name_;
+  statement.key = rule_.matches.back().selectors[0];
+  statement.key_mask = stack_.empty() ? nullptr : pop_expression();
+  table_->dynamic_set_names.insert(updated_set_name_.text);
 }
 
 void ScriptBuilder::add_offload_warning(const Token& token) {
@@ -385,6 +493,7 @@ void ScriptBuilder::add_offload_warning(const Token& token) {
 
 void ScriptBuilder::push_reject(const Token& token) {
   rule_.warnings.push_back(make_message(token, "drops the packet, and no reply is sent"));
+  rule_.is_reject = true;
   push_verdict({"drop", token.line});
 }
 
@@ -394,14 +503,23 @@ void ScriptBuilder::set_verdict(const Token& token) {
 }
 
 void ScriptBuilder::add_rule(const Token& /*token*/) {
-  if (rule_.verdict != nullptr || has_verdict_map()) {
-    constexpr std::string_view kReason = "unsupported in a rule with a verdict";
-    if (!rule_.rate_limit.text.empty()) {
-      throw_error(rule_.rate_limit, kReason);
-    }
-    if (!rule_.flow_offload.text.empty()) {
-      errors_.add_load_error(make_message(rule_.flow_offload, kReason));
-    }
+  if ((rule_.verdict != nullptr || has_verdict_map()) && !rule_.flow_offload.text.empty()) {
+    errors_.add_load_error(
+        make_message(rule_.flow_offload, "unsupported in a rule with a verdict"));
+  }
+  if (has_verdict_map()) {
+    // A stored policy may have a log there, which runs only for the verdict `continue`.
+    std::erase_if(rule_.statements, [&](const StatementDeclaration& statement) {
+      if (statement.match_count != rule_.matches.size()) {
+        return false;
+      }
+      if (!statement.is_log()) {
+        check_no_verdict_map(statement.keyword);
+      }
+      rule_.warnings.push_back(
+          make_message(statement.keyword, "has no effect after a verdict map"));
+      return true;
+    });
   }
   for (const Token& name : rule_.counter_names) {
     if (!decides_all_packets(rule_, name)) {

@@ -36,6 +36,7 @@ class ScriptBuilder {
   void reduce_prefix(const Token& suffix);
   void reduce_range(const Token& suffix);
   void reduce_flag_list(const Token& suffix);
+  void reduce_timed_element(const Token& suffix);
   void begin_anonymous_set(const Token& token);
   void reduce_anonymous_set(const Token& token);
 
@@ -62,6 +63,8 @@ class ScriptBuilder {
   void add_type(const Token& name) { types_.push_back(&parse_data_type(name)); }
   void assign_set_types(const Token& token);
   void set_verdict_type(const Token& /*token*/) { set_->is_verdict_map = true; }
+  void add_set_flag(const Token& flag);
+  void set_default_timeout(const Token& token);
   void declare_elements(const Token& statement);
   void add_elements(const Token& statement);
 
@@ -70,7 +73,8 @@ class ScriptBuilder {
   void select_chain(const Token& name);
   void flush_chain(const Token& name);
   void set_chain_hook(const Token& token);
-  void check_chain_priority(const Token& token);
+  void set_chain_priority(const Token& token);
+  void adjust_chain_priority(const Token& offset);
   void set_chain_policy(const Token& token);
   void begin_insertion(const Token& /*token*/) { is_insertion_ = true; }
   void add_selector(const Token& selector_name);
@@ -79,16 +83,33 @@ class ScriptBuilder {
   void add_match(const Token& token);
   void add_port_pair_match(const Token& token);
   void add_counter_reference(const Token& name) { rule_.counter_names.push_back(name); }
-  void add_log_warning(const Token& token);
   void add_offload_warning(const Token& token);
-  void set_rate_limit(const Token& token) { rule_.rate_limit = token; }
   void push_reject(const Token& token);
   void set_reject_protocol(const Token& token) { rule_.reject_protocol = token; }
+  void set_reject_code(const Token& token) { rule_.reject_code = resolve_argument(token); }
   void set_verdict(const Token& token);
   void set_rule_source(const Token& token) { rule_.source = token; }
   void add_rule(const Token& token);
 
+  // Logs and limits. The setters apply to the rule's last statement.
+  void add_statement(const Token& keyword);
+  void set_log_prefix(const Token& token);
+  void set_log_group(const Token& token) { get_statement().log_group = resolve_argument(token); }
+  void invert_limit(const Token& /*token*/) { get_statement().is_over = true; }
+  void set_limit_count(const Token& token) { get_statement().count = token; }
+  void set_limit_unit(const Token& token);
+  void set_limit_period(const Token& token) { get_statement().period = token; }
+  void set_limit_burst(const Token& token) { get_statement().burst = token; }
+  void save_updated_set(const Token& token);
+  void add_limit_key(const Token& token);
+  void assign_limit_key(const Token& token);
+
  private:
+  StatementDeclaration& get_statement() { return rule_.statements.back(); }
+  /// Returns null if `name` is undefined.
+  const Expression* find_variable(std::string_view name) const;
+  /// Returns the text between quotes, the value of a defined variable, or `token`.
+  Token resolve_argument(const Token& token) const;
   /// Records the result of find_structure_error(), and returns true if there is one.
   bool report_structure_error(const Token& statement, bool is_object = false);
   const Expression* pop_expression();
@@ -113,6 +134,7 @@ class ScriptBuilder {
   std::size_t set_error_count_ = 0;
 
   Token name_;
+  Token updated_set_name_;
   std::string_view family_;
   TableDeclaration* table_ = nullptr;
   SetDeclaration* set_ = nullptr;
@@ -122,6 +144,7 @@ class ScriptBuilder {
   std::vector<const DataType*> types_;
   std::set<std::string_view> dynamic_set_names_;
   bool has_declared_elements_ = false;  ///< In the current block of `set_`.
+  bool has_timed_element_ = false;
   bool is_insertion_ = false;
   bool is_truncated_ = false;
 };

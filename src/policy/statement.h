@@ -7,7 +7,7 @@
 
 #include "policy/address_value.h"
 
-// The statements of a policy that need state or have an effect: limits and `log`.
+// The statements of a policy that need state or have an effect: limits, `log` and `reject`.
 
 namespace flowring {
 
@@ -56,6 +56,16 @@ struct LogStatement {
   std::optional<std::uint16_t> group = {};
   /// For Policy::get_rule_line().
   std::uint32_t rule_index = 0;
+};
+
+/// What `reject` sends.
+struct RejectReply {
+  bool is_tcp_reset = false;
+  /// Otherwise, the codes of "destination unreachable".
+  std::uint8_t icmp_code = 3;
+  std::uint8_t icmpv6_code = 4;
+
+  bool operator==(const RejectReply&) const = default;
 };
 
 /// Receives the statements that one packet reaches, in the order in which nftables runs them.

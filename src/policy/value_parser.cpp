@@ -42,23 +42,11 @@ std::optional<FieldValue> parse_literal(std::string_view text, const DataType& t
   return std::nullopt;
 }
 
-FieldValue evaluate_token(const Token& token, const DataType& type) {
-  const auto value = parse_literal(token.text, type);
-  if (!value || *value > type.get_max_value()) {
-    throw_error(token, fmt::format("expected {}", type.description));
-  }
-  return *value;
-}
-
 const Token& get_literal(const Expression& expression) {
   if (expression.kind != Kind::kLiteral) {
     throw_error(expression.source, "expected a single value");
   }
   return expression.source;
-}
-
-FieldValue evaluate_literal(const Expression& expression, const DataType& type) {
-  return evaluate_token(get_literal(expression), type);
 }
 
 /// Returns the address and the length.
@@ -142,6 +130,39 @@ std::optional<FieldValue> parse_number(std::string_view text) {
   return value;
 }
 
+FieldValue evaluate_token(const Token& token, const DataType& type) {
+  const auto value = parse_literal(token.text, type);
+  if (!value || *value > type.get_max_value()) {
+    throw_error(token, fmt::format("expected {}", type.description));
+  }
+  return *value;
+}
+
+FieldValue evaluate_literal(const Expression& expression, const DataType& type) {
+  return evaluate_token(get_literal(expression), type);
+}
+
+std::chrono::seconds parse_duration(const Token& token) {
+  using namespace std::chrono_literals;
+  constexpr std::pair<std::string_view, std::chrono::milliseconds> kUnits[] = {
+      {"d", 24h}, {"h", 1h}, {"m", 1min}, {"s", 1s}, {"ms", 1ms}};
+  std::chrono::milliseconds duration{};
+  std::string_view text = token.text;
+  for (const auto& [name, unit] : kUnits) {
+    std::uint32_t count = 0;
+    const auto [end, error] = std::from_chars(text.begin(), text.end(), count);
+    const std::string_view rest(end, text.end());
+    if (error == std::errc() && rest.substr(0, rest.find_first_of("0123456789")) == name) {
+      duration += count * unit;
+      text = rest.substr(name.size());
+    }
+  }
+  if (!text.empty()) {
+    throw_error(token, "expected a duration such as 90s or 1d12h");
+  }
+  return std::chrono::ceil<std::chrono::seconds>(duration);
+}
+
 std::size_t parse_stored_set_index(const Expression& expression, const StoredSets& stored_sets) {
   const auto index = parse_number(expression.source.text.substr(1));
   if (!index || *index >= stored_sets.size()) {
@@ -171,6 +192,12 @@ void ValueList::append_values(const Expression& expression, ErrorList& errors) {
   errors.record_failure([&] {
     if (expression.kind == Kind::kFlagList) {
       throw_error(expression.source, "a list of values needs braces");
+    } else if (expression.kind == Kind::kTimedElement) {
+      if (!allows_timeouts) {
+        throw_error(expression.source, "expected in a named set with 'flags timeout'");
+      }
+      parse_duration(expression.operands[1]->source);
+      append_values(*expression.operands[0], errors);
     } else if (expression.kind == Kind::kStoredSet) {
       const std::size_t index = parse_stored_set_index(expression, stored_sets);
       if (&get_data_type(stored_sets[index].type) != &type) {

@@ -13,6 +13,13 @@ namespace flowring::policy {
 /// As in nft, a leading zero means octal if every digit is octal.
 std::optional<FieldValue> parse_number(std::string_view text);
 
+/// Parses a duration such as `1d12h`, and rounds it up. Throws PolicyError.
+std::chrono::seconds parse_duration(const Token& token);
+
+/// Throws PolicyError unless `token` is a value of `type`.
+FieldValue evaluate_token(const Token& token, const DataType& type);
+FieldValue evaluate_literal(const Expression& expression, const DataType& type);
+
 /// The union of some values and some stored sets.
 struct ValueList {
   /// Adds each invalid value to `errors`, and skips it.
@@ -22,6 +29,7 @@ struct ValueList {
   const StoredSets& stored_sets;
   Intervals intervals = {};
   std::set<std::size_t> stored_set_indexes = {};
+  bool allows_timeouts = false;
 };
 
 /// Returns N for `$N`. Throws PolicyError if there is no such set.

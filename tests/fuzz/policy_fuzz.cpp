@@ -12,7 +12,12 @@ namespace {
 template <typename Address>
 void check_classifier(const Policy& policy, const Ruleset& ruleset, std::uint64_t seed) {
   for (const auto& query : SyntheticPolicy<Address>(seed).generate_queries(ruleset, 16)) {
-    FLOWRING_CHECK(policy.evaluate(query) == evaluate_linearly(ruleset, query));
+    RecordingHandler handler(seed);
+    RecordingHandler reference(seed);
+    const PolicyMatch match = policy.evaluate(query, &handler);
+    FLOWRING_CHECK(match == evaluate_linearly(ruleset, query, &reference));
+    FLOWRING_CHECK(handler.calls == reference.calls);
+    FLOWRING_CHECK(policy.evaluate(query).is_accepted || !match.is_accepted);
   }
 }
 

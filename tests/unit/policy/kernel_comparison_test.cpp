@@ -108,10 +108,23 @@ class KernelRouter {
   std::map<decltype(Device::name), int> descriptors_;
 };
 
+/// Token buckets that gain no token.
+struct BurstCounter final : StatementHandler {
+  explicit BurstCounter(const Policy& policy) : limits(policy.get_limits()) {}
+
+  bool is_limit_exceeded(std::uint32_t limit_index, LimitKey key) override {
+    return ++packet_counts[{limit_index, key}] > limits[limit_index].burst;
+  }
+  void log_packet(std::uint32_t /*log_index*/) override {}
+
+  std::vector<Limit> limits;
+  std::map<std::pair<std::uint32_t, LimitKey>, std::uint32_t> packet_counts;
+};
+
 /// Returns the number of accepted packets.
 template <typename Address>
 int compare_packets(const Policy& policy, int packet_count, RandomScript& generator,
-                    KernelRouter& router) {
+                    KernelRouter& router, BurstCounter& counter) {
   int accepted_count = 0;
   for (int index = 0; index < packet_count && !testing::Test::HasFailure(); ++index) {
     auto query = generator.generate_query<Address>();
@@ -119,7 +132,7 @@ int compare_packets(const Policy& policy, int packet_count, RandomScript& genera
         (query.state != TrackingState::kInvalid || query.protocol != IPPROTO_TCP)) {
       query.state = TrackingState::kNew;
     }
-    const PolicyMatch match = policy.evaluate(query);
+    const PolicyMatch match = policy.evaluate(query, &counter);
     EXPECT_EQ(match.is_accepted, router.forwards_packet(query))
         << fmt::format("packet={:02x} path={} rule_index={}", fmt::join(build_packet(query), ""),
                        query.device_path - generator.get_paths().data(), match.rule_index);
@@ -139,14 +152,17 @@ void compare_random_policies() {
   KernelRouter router;
   int accepted_count = 0;
   for (int seed = 0; seed < seed_count; ++seed) {
-    RandomScript generator(seed);
+    RandomScript generator(seed, /*has_statements=*/seed % 3 != 0);
     const std::string text =
         generator.generate_text(seed % 10 == 1 ? 200 : 0, seed % 20 == 2 ? 21'800 : 0);
     SCOPED_TRACE(fmt::format("seed={}\n{:.10000}", seed, text));
     ASSERT_TRUE(run_program("nft -f -", fmt::format("{}{}\n", text, kTrackingRules)));
-    const auto policy = check_policy(text).policy;
-    accepted_count += compare_packets<Ipv4Address>(*policy, kPacketCount, generator, router);
-    accepted_count += compare_packets<Ipv6Address>(*policy, kPacketCount, generator, router);
+    const auto policy = seed % 3 != 0 ? compile_policy(text) : check_policy(text).policy;
+    BurstCounter counter(*policy);
+    accepted_count +=
+        compare_packets<Ipv4Address>(*policy, kPacketCount, generator, router, counter);
+    accepted_count +=
+        compare_packets<Ipv6Address>(*policy, kPacketCount, generator, router, counter);
     ASSERT_FALSE(testing::Test::HasFailure());
   }
   EXPECT_NEAR(accepted_count / (2.0 * kPacketCount * seed_count), 0.5, 0.25);

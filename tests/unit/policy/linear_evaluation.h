@@ -1,5 +1,6 @@
 #pragma once
 
+#include <fmt/format.h>
 #include <netinet/in.h>
 
 #include <algorithm>
@@ -11,9 +12,29 @@
 
 namespace flowring::policy {
 
-/// The reference for the classifier: tries each rule in order.
+/// Records the statements of one packet. Bit N % 64 of `exceeded_mask` is the result of its Nth
+/// limit.
+struct RecordingHandler final : StatementHandler {
+  explicit RecordingHandler(std::uint64_t mask) : exceeded_mask(mask) {}
+
+  bool is_limit_exceeded(std::uint32_t limit_index, LimitKey key) override {
+    calls.push_back(fmt::format("limit {} {:x}", limit_index, key));
+    return (exceeded_mask >> limit_count++ % 64 & 1U) != 0;
+  }
+  void log_packet(std::uint32_t log_index) override {
+    calls.push_back(fmt::format("log {}", log_index));
+  }
+
+  std::uint64_t exceeded_mask;
+  unsigned limit_count = 0;
+  std::vector<std::string> calls;
+};
+
+/// The reference for the classifier: tries each rule in order. A limit's condition always holds if
+/// `handler` is null.
 template <typename Address>
-PolicyMatch evaluate_linearly(const Ruleset& ruleset, const PolicyQuery<Address>& query) {
+PolicyMatch evaluate_linearly(const Ruleset& ruleset, const PolicyQuery<Address>& query,
+                              StatementHandler* handler = nullptr) {
   const bool is_icmp = query.protocol == IPPROTO_ICMP || query.protocol == IPPROTO_ICMPV6;
   const std::uint32_t source_port =
       is_icmp ? query.icmp_type * 256U + query.icmp_code : query.source_port;
@@ -36,12 +57,25 @@ PolicyMatch evaluate_linearly(const Ruleset& ruleset, const PolicyQuery<Address>
              return set->contains(address);
            }) == test.is_negated;
   };
+  const auto run_statement = [&](const Statement& statement) {
+    if (statement.kind == Statement::Kind::kLog) {
+      handler->log_packet(statement.index);
+      return true;
+    }
+    return handler->is_limit_exceeded(statement.index,
+                                      ruleset.limits[statement.index].make_key(query)) ==
+           (statement.kind == Statement::Kind::kOverLimit);
+  };
   for (std::size_t index = 0; index < ruleset.rules.size();) {
     const Rule& rule = ruleset.rules[index++];
     if (rule.is_accepted &&
         std::equal(rule.fields.begin(), rule.fields.end(), values.begin(),
                    [](const IntervalSet& set, FieldValue value) { return set.contains(value); }) &&
         std::ranges::all_of(rule.set_tests, passes_test)) {
+      if (handler != nullptr && !std::ranges::all_of(rule.statements, run_statement)) {
+        index = rule.failure_index;
+        continue;
+      }
       if (rule.next_index == 0) {
         return {*rule.is_accepted, rule.source_index};
       }

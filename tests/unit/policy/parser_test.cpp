@@ -133,7 +133,7 @@ TEST(ParserTest, invalid_declaration_names_its_line_and_construct) {
       {"table u { quota 1 mbytes drop; }", "quota"},
       {"limit rate over 1/second drop", "limit"},
       {"set inet t s { type mark; }; rule inet t c ct zone @s", "mark"},
-      {"set inet t s { type ipv4_addr; flags timeout; }; rule inet t c ip saddr @s", "timeout"},
+      {"set inet t s { type ifname; flags timeout; }; rule inet t c iifname @s", "s"},
       {"table inet t { set s { type ipv4_addr; }; chain c { ip saddr @s drop; }; "
        "chain i { type filter hook input priority 0; add @s { ip saddr }; }; }",
        "s"},
@@ -148,7 +148,7 @@ TEST(ParserTest, invalid_declaration_names_its_line_and_construct) {
       {"add rule inet t c ip saddr $0 drop", "$0"},
       {"table u { chain i { type filter hook postrouting priority 0; policy drop; }; }",
        "policy drop"},
-      {"table u { chain f { type filter hook prerouting priority 1; drop; }; }", "drop"},
+      {"table u { chain f { type filter hook postrouting priority 1; drop; }; }", "drop"},
       {"table u { chain f { type nat hook forward priority 1; }; }", "nat"},
       {"set inet t s { type ipv4_addr; }; rule inet t c tcp dport @s", "tcp dport @s"},
       {"add rule inet t absent drop", "absent"},
@@ -196,6 +196,7 @@ TEST(ParserTest, constructs_that_change_no_verdict_get_a_warning) {
               testing::ElementsAre(has_text(5, "'chain input': skipped"),
                                    has_text(6, "'chain local': skipped"),
                                    has_text(9, "'flow add @fast'"), has_text(10, "'log'"),
+                                   has_text(10, "'limit': the rule logs no established packet"),
                                    has_text(11, "'reject': drops the packet, and no reply")));
   EXPECT_EQ(policy->evaluate(PolicyQuery<Ipv4Address>{}), (PolicyMatch{false, 2}));
 }

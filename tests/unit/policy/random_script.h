@@ -19,7 +19,10 @@ inline constexpr std::array kDeviceNames{"lan0", "lan1", "wan0", "dmz"};
 /// that most rules match some. Sources are in 10.1.0.0/26 and fd01::/122.
 class RandomScript {
  public:
-  explicit RandomScript(std::uint64_t seed) : random_(seed) {
+  /// With `has_statements`, it also uses logs, limits that gain no token in a test's time, and the
+  /// hook prerouting.
+  explicit RandomScript(std::uint64_t seed, bool has_statements = false)
+      : random_(seed), has_statements_(has_statements) {
     for (std::size_t index = 0; index < paths_.size(); ++index) {
       paths_[index] = {make_device(kDeviceNames[index / 4], index / 4 % 3),
                        make_device(kDeviceNames[index % 4], index % 4 % 3)};
@@ -40,6 +43,9 @@ class RandomScript {
       std::string chains;
       for (chain_ = 0; chain_ <= kRegularChainCount + draw_below(4) / 3; ++chain_) {
         chains += generate_chain(filler_count);
+      }
+      if (has_statements_ && draw_below(2) == 0) {
+        chains += generate_prerouting_chain();
       }
       text += fmt::format("table {} t{} {{\n{}{}}}\n", table_family_, table, declarations_, chains);
     }
@@ -158,13 +164,49 @@ class RandomScript {
     return choose({"accept", "accept", "accept", "drop", "drop", "return", "continue"});
   }
 
+  std::string generate_statement() {
+    if (!has_statements_ || draw_below(4) != 0) {
+      return "";
+    }
+    if (draw_below(3) == 0) {
+      return "log group 1 " + generate_statement();
+    }
+    std::string limit = "limit rate " + choose({"", "over "});
+    const bool has_key = draw_below(2) == 0;
+    limit += fmt::format("1/week burst {} packets ", 1 + draw_below(has_key ? 4 : 40));
+    if (has_key) {
+      declarations_ += fmt::format("set s{} {{ typeof {} saddr; flags dynamic; size 99; }}\n",
+                                   ++set_count_, family_);
+      const std::string field = choose({"saddr", "daddr"});
+      const std::string mask = choose({"", family_ == "ip" ? "& 255.0.0.248" : "& ff00::f8"});
+      limit = fmt::format("{} @s{} {{ {} {} {} {}}} ", choose({"add", "update"}), set_count_,
+                          family_, field, mask, limit);
+    }
+    return "ct state != established " + limit + generate_statement();
+  }
+
+  std::string generate_prerouting_chain() {
+    std::string text = fmt::format("chain early {{\ntype filter hook prerouting priority {};\n",
+                                   choose({"raw - 10", "mangle", "50"}));
+    for (std::size_t count = 1 + draw_below(3); count != 0; --count) {
+      std::vector<std::size_t> fields{0, 1, 2, 3, 4};
+      std::shuffle(fields.begin(), fields.end(), random_);
+      text += "\t" + generate_match(fields, false, false);
+      text += generate_match(fields, false, true);
+      text += choose({"accept\n", "drop\n", "log group 2 drop\n", "return\n"});
+    }
+    return text + "}\n";
+  }
+
   std::string generate_rule() {
     std::vector<std::size_t> fields{0, 1, 2, 3, 4, 5, 6, 7};
     std::shuffle(fields.begin(), fields.end(), random_);
     std::string rule;
     for (std::size_t count = (draw_below(16) + 10) / 11; count != 0; --count) {
+      rule += generate_statement();
       rule += generate_match(fields, false, count == 1);
     }
+    rule += generate_statement();
     rule += choose({"", "", "counter ", "counter name total "});
     if (draw_below(4) == 0) {
       return rule + generate_match(fields, true, false);
@@ -199,6 +241,7 @@ class RandomScript {
   }
 
   std::mt19937_64 random_;
+  bool has_statements_;
   std::array<DevicePath, kDeviceNames.size() * kDeviceNames.size()> paths_;
   std::string table_family_;
   std::string declarations_;
