@@ -1,6 +1,8 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
+#include <memory>
 #include <optional>
 #include <string>
 
@@ -30,7 +32,8 @@ class AdminBackend {
   virtual ~AdminBackend() = default;
 
   /// Returns nothing, and cancels `command`, if it does not complete within `timeout`.
-  virtual std::optional<AdminResult> run_command(AdminCommand command, Duration timeout) = 0;
+  virtual std::optional<AdminResult> run_command(AdminCommand command, Duration timeout,
+                                                 const std::string& api_token_name) = 0;
 
   /// Runs `reader` on the polling thread, so it must be brief.
   virtual void read_controller(const std::function<void(const Controller&)>& reader) = 0;
@@ -41,6 +44,12 @@ class AdminBackend {
   virtual std::string read_etcd_wait_record() const = 0;
   /// Returns whether a process has locked kEtcdOverrideFileName.
   virtual bool is_etcd_start_overridden() const = 0;
+
+  /// Does not wait for the polling thread.
+  std::shared_ptr<const ApiTokens> get_api_tokens() const { return api_tokens_.load(); }
+  void set_api_tokens(const ApiTokens& tokens) {
+    api_tokens_ = std::make_shared<ApiTokens>(tokens);
+  }
 
   BridgeRegistry& get_bridges() { return bridges_; }
   /// Held from before a policy command is parsed until it ends, so they run in order of arrival.
@@ -57,6 +66,7 @@ class AdminBackend {
   }
 
  private:
+  std::atomic<std::shared_ptr<const ApiTokens>> api_tokens_{std::make_shared<ApiTokens>()};
   BridgeRegistry bridges_;
   FifoMutex policy_mutex_;
   std::optional<StaleUpload> stale_upload_;

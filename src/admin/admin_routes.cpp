@@ -11,6 +11,7 @@
 #include "admin/monitoring/wait_reason.h"
 #include "admin/policy_routes.h"
 #include "admin/status_json.h"
+#include "admin/token_routes.h"
 
 namespace flowring {
 namespace {
@@ -292,7 +293,8 @@ AdminResult run_admin_command(AdminBackend& backend, const HttpRequest& request,
           alternative.token = parse_fencing_token(request);
       },
       command);
-  std::optional<AdminResult> result = backend.run_command(std::move(command), timeout);
+  std::optional<AdminResult> result =
+      backend.run_command(std::move(command), timeout, request.api_token_name);
   if (!result) {
     throw HttpError(kHttpTimeout, fmt::format("the command did not complete within timeout_s={}",
                                               to_seconds(timeout)));
@@ -341,6 +343,9 @@ void add_admin_routes(HttpRoutes& routes, AdminBackend& backend) {
   routes["GET /v1/settings"] = make_handler(get_settings);
   routes["POST /v1/settings"] = make_handler(set_settings<false>);
   routes["POST /v1/settings/raise"] = make_handler(set_settings<true>);
+  routes["GET /v1/key/tokens"] = make_handler(list_api_tokens);
+  routes["POST /v1/key/tokens/create"] = make_handler(create_api_token);
+  routes["POST /v1/key/tokens/revoke"] = make_handler(revoke_api_token);
   routes["GET /v1/upgrade"] = make_handler(get_upgrade_status);
   routes["POST /v1/upgrade/finalize"] = make_handler(finalize_upgrade);
   routes["GET /v1/capacity"] = make_handler(get_capacity);

@@ -8,10 +8,13 @@
 #include "admin/admin_client.h"
 #include "admin/admin_routes.h"
 #include "admin/monitoring/monitoring_routes.h"
+#include "admin/token_routes.h"
 #include "policy/policy_source.h"
 
 namespace flowring {
 namespace {
+
+constexpr std::string_view kBearerPrefix = "Bearer ";
 
 HttpResponse make_error_response(int status, const std::string& message,
                                  nlohmann::json content = {}) {
@@ -23,19 +26,34 @@ HttpResponse make_error_response(int status, const std::string& message,
 }
 
 bool has_token(const HttpRequest& request, const std::string& token) {
-  const std::string expected = "Bearer " + token;
+  const std::string expected = std::string(kBearerPrefix) + token;
   return request.authorization.size() == expected.size() &&
          CRYPTO_memcmp(request.authorization.data(), expected.data(), expected.size()) == 0;
 }
 
-AccessLevel get_granted_access_level(const ClusterKey& key, const HttpRequest& request) {
-  if (has_token(request, derive_admin_token(key))) return AccessLevel::kAdmin;
-  return has_token(request, derive_monitoring_token(key)) ? AccessLevel::kMonitoring
-                                                          : AccessLevel::kPublic;
+struct Caller {
+  AccessLevel access_level = AccessLevel::kPublic;
+  std::string api_token_name = {};
+};
+
+Caller identify_caller(const ClusterKey& key, const AdminBackend& backend,
+                       const HttpRequest& request) {
+  if (has_token(request, derive_admin_token(key))) return {AccessLevel::kKeyHolder};
+  if (has_token(request, derive_monitoring_token(key))) return {AccessLevel::kMonitoring};
+  if (!request.authorization.starts_with(kBearerPrefix)) return {};
+  const std::string digest =
+      compute_token_digest(request.authorization.substr(kBearerPrefix.size()));
+  const std::shared_ptr<const ApiTokens> tokens = backend.get_api_tokens();
+  for (const auto& [name, token] : *tokens) {
+    if (token.digest == digest) {
+      return {token.is_monitoring ? AccessLevel::kMonitoring : AccessLevel::kAdmin, name};
+    }
+  }
+  return {};
 }
 
-bool is_trusted(const ClusterKey& key, const HttpRequest& request) {
-  return get_granted_access_level(key, request) >=
+bool is_trusted(const ClusterKey& key, const AdminBackend& backend, const HttpRequest& request) {
+  return identify_caller(key, backend, request).access_level >=
          std::max(get_required_access_level(request), AccessLevel::kMonitoring);
 }
 
@@ -60,11 +78,15 @@ HttpResponse run_route(const HttpRoutes::mapped_type& handler, AdminBackend& bac
 }
 
 HttpResponse handle_request(const ClusterKey& key, const HttpRoutes& routes, AdminBackend& backend,
-                            const HttpRequest& request) {
-  if (get_granted_access_level(key, request) < get_required_access_level(request)) {
+                            HttpRequest& request) {
+  const Caller caller = identify_caller(key, backend, request);
+  if (caller.access_level < get_required_access_level(request)) {
     return make_error_response(kHttpUnauthorized,
-                               "the bearer token is missing or not this cluster's");
+                               caller.access_level == AccessLevel::kPublic
+                                   ? "the bearer token is missing or not this cluster's"
+                                   : "the bearer token has no access to this route");
   }
+  request.api_token_name = caller.api_token_name;
   const std::string route = request.method + " " + request.path;
   if (!routes.contains(route)) return make_error_response(kHttpNotFound, "unknown route " + route);
   try {
@@ -94,7 +116,7 @@ HttpServer start_admin_server(const NodeAddress& address, const ClusterKey& key,
   HttpRoutes routes;
   add_admin_routes(routes, backend);
   add_monitoring_routes(routes, backend);
-  config.is_trusted = std::bind_front(is_trusted, key);
+  config.is_trusted = std::bind_front(is_trusted, key, std::cref(backend));
   config.handle_request =
       std::bind_front(handle_request, key, std::move(routes), std::ref(backend));
   return HttpServer(std::move(config));

@@ -15,6 +15,8 @@ struct HttpRequest {
   std::map<std::string, std::string> parameters;
   std::string authorization;
   std::string body;
+  /// Of the named token in `authorization`. The admin server sets it.
+  std::string api_token_name = {};
 
   std::string get_parameter(const std::string& name, const std::string& default_value = {}) const {
     return parameters.contains(name) ? parameters.at(name) : default_value;

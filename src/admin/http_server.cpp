@@ -217,7 +217,7 @@ class HttpServer::Implementation {
     }
   }
 
-  awaitable<HttpResponse> run_handler(const HttpRequest& request, bool accepts_gzip) const {
+  awaitable<HttpResponse> run_handler(HttpRequest& request, bool accepts_gzip) const {
     HttpResponse response = config_.handle_request(request);
     if (accepts_gzip) compress_body(response);
     co_return response;

@@ -16,7 +16,7 @@ struct HttpServerConfig {
   /// Gets the request before its body is read. It must not block or throw.
   std::function<bool(const HttpRequest&)> is_trusted;
   /// Must not throw. It may block for a trusted request. Only a trusted POST has a body.
-  std::function<HttpResponse(const HttpRequest&)> handle_request;
+  std::function<HttpResponse(HttpRequest&)> handle_request;
 };
 
 /// Serves one request per connection until it is destroyed. One thread does all I/O, so a slow

@@ -1,13 +1,56 @@
 #include <fmt/core.h>
 
+#include "admin/token_routes.h"
 #include "cli/commands.h"
 #include "cli/launcher/cluster_directory.h"
 
 namespace flowring {
+namespace {
+
+constexpr const char* kMonitoringDescription =
+    "The token can only read the metrics and the dashboard";
+
+void register_named_token_commands(CLI::App& token, const CLI::Option* outer_monitoring_flag,
+                                   GlobalOptions& options) {
+  const auto name = std::make_shared<std::string>();
+  CLI::App* create = token.add_subcommand("create", "Create a named token, and print it once");
+  create->add_option("name", *name, "The name that events show")->required();
+  const CLI::Option* monitoring_flag =
+      create->add_flag("--monitoring")->description(kMonitoringDescription);
+  create->callback([name, monitoring_flag, outer_monitoring_flag, &options] {
+    const std::string secret = derive_admin_token(generate_cluster_key());
+    ClusterDirectory(options.directory)
+        .connect()
+        .post("/v1/key/tokens/create",
+              {{"name", *name},
+               {"sha256", compute_token_digest(secret)},
+               {"monitoring", !monitoring_flag->empty() || !outer_monitoring_flag->empty()}});
+    fmt::print("{}\n", secret);
+  });
+
+  CLI::App* revoke = token.add_subcommand("revoke", "Revoke a named token");
+  revoke->add_option("name", *name, "The token's name")->required();
+  revoke->callback([name, &options] {
+    ClusterDirectory(options.directory).connect().post("/v1/key/tokens/revoke", {{"name", *name}});
+  });
+
+  token.add_subcommand("list", "Print each named token's name and access")->callback([&options] {
+    ClusterDirectory(options.directory)
+        .connect()
+        .read_with_stale_fallback("/v1/key/tokens", [](const nlohmann::json& reply) {
+          for (const nlohmann::json& item : reply.at("tokens")) {
+            fmt::print("{}\t{}\n", item.at("name").get<std::string>(),
+                       item.at("monitoring").get<bool>() ? "monitoring" : "admin");
+          }
+        });
+  });
+}
+
+}  // namespace
 
 void register_key_command(CLI::App& app, GlobalOptions& options) {
   CLI::App* key =
-      app.add_subcommand("key", "Generate a cluster key, or print a token")->require_subcommand(1);
+      app.add_subcommand("key", "Manage the cluster key and API tokens")->require_subcommand(1);
 
   const auto path = std::make_shared<std::string>();
   CLI::App* generate = key->add_subcommand("generate", "Write a new cluster key");
@@ -18,16 +61,19 @@ void register_key_command(CLI::App& app, GlobalOptions& options) {
     get_unused_key_marker(*path, cluster_key).create_file();
   });
 
-  CLI::App* token = key->add_subcommand("token", "Print the bearer token of the HTTP API");
+  CLI::App* token =
+      key->add_subcommand("token", "Print the key's token for the HTTP API, or manage named ones")
+          ->require_subcommand(0, 1);
   const CLI::Option* monitoring_flag =
-      token->add_flag("--monitoring")
-          ->description("Print the token that can only read the metrics and the dashboard");
-  token->callback([monitoring_flag, &options] {
+      token->add_flag("--monitoring")->description(kMonitoringDescription);
+  token->callback([token, monitoring_flag, &options] {
+    if (!token->get_subcommands().empty()) return;
     const auto derive_token =
         monitoring_flag->empty() ? derive_admin_token : derive_monitoring_token;
     fmt::print("{}\n",
                derive_token(load_cluster_key(ClusterDirectory(options.directory).get_key_path())));
   });
+  register_named_token_commands(*token, monitoring_flag, options);
 }
 
 }  // namespace flowring

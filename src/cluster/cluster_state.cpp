@@ -70,6 +70,9 @@ StateChange ClusterState::apply_entry(std::string_view entry_bytes,
   if (entry.has_capacity()) {
     capacity_ = decode_capacity(entry.capacity());
   }
+  if (entry.has_api_tokens()) {
+    api_tokens_ = decode_api_tokens(entry.api_tokens());
+  }
 
   version_ = entry.version();
   cluster_id_ = entry.cluster_id();

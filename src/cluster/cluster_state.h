@@ -12,6 +12,7 @@
 
 #include "base/device_path.h"
 #include "base/device_path_id.h"
+#include "cluster/api_token.h"
 #include "cluster/assignment_table.h"
 #include "cluster/capacity_setting.h"
 #include "cluster/command_history.h"
@@ -156,6 +157,7 @@ class ClusterState {
 
   const Settings& get_settings() const { return settings_; }
   const CapacitySetting& get_capacity() const { return capacity_; }
+  const ApiTokens& get_api_tokens() const { return api_tokens_; }
   const VersionedPolicy& get_active_policy() const { return active_policy_; }
   const VersionedPolicy& get_staged_policy() const { return staged_policy_; }
   const VersionedPolicy& get_latest_policy() const {
@@ -205,6 +207,7 @@ class ClusterState {
   std::uint64_t ring_input_hash_ = 0;
   Settings settings_;
   CapacitySetting capacity_;
+  ApiTokens api_tokens_;
   VersionedPolicy active_policy_;
   VersionedPolicy staged_policy_;
   std::vector<DevicePath> device_paths_{kUnnamedDevicePath};

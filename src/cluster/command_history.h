@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <string>
 #include <vector>
 
 #include "wire/message.h"
@@ -32,6 +33,8 @@ struct CommandRecord {
   CommandScope scope{};
   RingVersion commit_version = 0;
   State state = State::kApplied;
+  /// Empty if the caller had the cluster key.
+  std::string api_token_name = {};
 };
 
 /// The latest admin commands of each scope. As a part of the ClusterState, it lets every leader

@@ -12,7 +12,7 @@ bool EntryBuilder::is_empty() const {
   return !start_generation_ && updated_nodes_.empty() && removed_nodes_.empty() && steps_.empty() &&
          added_device_paths_.empty() && !tokens_ && !settings_ && !staged_policy_ &&
          !activates_policy_ && !discards_staged_policy_ && commands_.empty() &&
-         highest_reserved_card_id_ == 0 && !capacity_ &&
+         highest_reserved_card_id_ == 0 && !capacity_ && !api_tokens_ &&
          protocol_version_ == state_.get_protocol_version();
 }
 
@@ -109,11 +109,13 @@ void EntryBuilder::add_device_path(const DevicePath& path) {
   }
 }
 
-void EntryBuilder::record_command(const FencingToken& token, CommandScope scope) {
+void EntryBuilder::record_command(const FencingToken& token, CommandScope scope,
+                                  const std::string& api_token_name) {
   const bool is_staged =
       scope == CommandScope::kPolicy && (staged_policy_ || state_.get_staged_policy().version != 0);
   commands_.push_back({token, scope, get_version(),
-                       is_staged ? CommandRecord::State::kStaged : CommandRecord::State::kApplied});
+                       is_staged ? CommandRecord::State::kStaged : CommandRecord::State::kApplied,
+                       api_token_name});
 }
 
 void EntryBuilder::reserve_card_ids(CardId highest_card_id) {
@@ -160,6 +162,9 @@ std::string EntryBuilder::serialize_entry(const EntryAnnotation& annotation) con
   }
   if (settings_) {
     *entry.mutable_settings() = encode_settings(*settings_, protocol_version_);
+  }
+  if (api_tokens_) {
+    *entry.mutable_api_tokens() = encode_api_tokens(*api_tokens_);
   }
   if (capacity_) {
     *entry.mutable_capacity() = encode_capacity(*capacity_);

@@ -43,6 +43,7 @@ class EntryBuilder {
   /// Requires that `version` is not below the active one, and that every live member supports it.
   void activate_protocol_version(ProtocolVersion version);
   void set_settings(const Settings& settings) { settings_ = settings; }
+  void set_api_tokens(ApiTokens tokens) { api_tokens_ = std::move(tokens); }
   void set_capacity(const CapacitySetting& capacity) { capacity_ = capacity; }
   /// Returns the setting after this entry.
   CapacitySetting get_capacity() const { return capacity_.value_or(state_.get_capacity()); }
@@ -55,7 +56,8 @@ class EntryBuilder {
   /// Has no effect if `path` has an id, or no id is free.
   void add_device_path(const DevicePath& path);
   /// Records that this entry has all the changes of a command. Call it after adding them.
-  void record_command(const FencingToken& token, CommandScope scope);
+  void record_command(const FencingToken& token, CommandScope scope,
+                      const std::string& api_token_name = {});
   /// Raises ClusterState::get_highest_card_id() to `highest_card_id`, if it is lower.
   void reserve_card_ids(CardId highest_card_id);
 
@@ -81,6 +83,7 @@ class EntryBuilder {
   std::uint64_t ring_input_hash_ = 0;
   std::optional<Settings> settings_;
   std::optional<CapacitySetting> capacity_;
+  std::optional<ApiTokens> api_tokens_;
   std::optional<std::string> staged_policy_;
   StoredSets staged_sets_;
   bool activates_policy_ = false;

@@ -128,6 +128,25 @@ Member decode_member(const proto::Member& message) {
   };
 }
 
+proto::ApiTokens encode_api_tokens(const ApiTokens& tokens) {
+  proto::ApiTokens message;
+  for (const auto& [name, token] : tokens) {
+    proto::ApiTokens::Item& item = *message.add_items();
+    item.set_name(name);
+    item.set_digest(token.digest);
+    item.set_is_monitoring(token.is_monitoring);
+  }
+  return message;
+}
+
+ApiTokens decode_api_tokens(const proto::ApiTokens& message) {
+  ApiTokens tokens;
+  for (const proto::ApiTokens::Item& item : message.items()) {
+    tokens[item.name()] = {item.digest(), item.is_monitoring()};
+  }
+  return tokens;
+}
+
 proto::Capacity encode_capacity(const CapacitySetting& setting) {
   proto::Capacity message;
   message.set_connection_count(setting.connection_count);
@@ -160,6 +179,7 @@ proto::CommandRecord encode_command_record(const CommandRecord& record) {
   message.set_scope(static_cast<std::uint32_t>(record.scope));
   message.set_commit_version(record.commit_version);
   message.set_state(static_cast<std::uint32_t>(record.state));
+  message.set_api_token_name(record.api_token_name);
   return message;
 }
 
@@ -171,7 +191,8 @@ CommandRecord decode_command_record(const proto::CommandRecord& message) {
   return {{message.token_issuer(), message.token_sequence(), message.token_ring_version()},
           static_cast<CommandScope>(message.scope()),
           message.commit_version(),
-          static_cast<CommandRecord::State>(message.state())};
+          static_cast<CommandRecord::State>(message.state()),
+          message.api_token_name()};
 }
 
 EarlierStartMessages encode_earlier_starts(std::span<const EarlierStart> starts) {

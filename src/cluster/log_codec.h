@@ -30,6 +30,9 @@ ProtocolRange decode_protocol_range(const proto::ProtocolRange& message);
 proto::Member encode_member(const Member& member);
 Member decode_member(const proto::Member& message);
 
+proto::ApiTokens encode_api_tokens(const ApiTokens& tokens);
+ApiTokens decode_api_tokens(const proto::ApiTokens& message);
+
 proto::Capacity encode_capacity(const CapacitySetting& setting);
 CapacitySetting decode_capacity(const proto::Capacity& message);
 

@@ -209,6 +209,9 @@ std::string ClusterState::serialize_snapshot() const {
   proto::Snapshot prefix;
   *prefix.mutable_annotation() = encode_annotation(annotation_);
   *prefix.mutable_capacity() = encode_capacity(capacity_);
+  if (!api_tokens_.empty()) {
+    *prefix.mutable_api_tokens() = encode_api_tokens(api_tokens_);
+  }
   prefix.set_highest_card_id(highest_card_id_);
   prefix.set_protocol_version(protocol_version_);
   prefix.set_protocol_activation_version(protocol_activation_version_);
@@ -272,6 +275,7 @@ StateChange ClusterState::apply_snapshot(std::string_view snapshot_bytes,
   state.ring_input_hash_ = snapshot.ring().input_hash();
   state.settings_ = decode_settings(snapshot.settings());
   state.capacity_ = decode_capacity(snapshot.capacity());
+  state.api_tokens_ = decode_api_tokens(snapshot.api_tokens());
   state.active_policy_ = decode_policy(snapshot.active_policy());
   if (check_activation) {
     check_activation(state.active_policy_.sets);

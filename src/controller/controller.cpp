@@ -112,7 +112,8 @@ class Controller::Implementation {
     request_paced_decision();
   }
 
-  void submit_admin_command(AdminCommandId id, AdminCommand command, TimePoint now) {
+  void submit_admin_command(AdminCommandId id, AdminCommand command, TimePoint now,
+                            std::string api_token_name) {
     const auto* removal = std::get_if<RemoveCardsCommand>(&command);
     if (has_other_leader()) {
       listener_.handle_admin_result(make_redirect_result(id, get_leader_card_id()));
@@ -128,7 +129,7 @@ class Controller::Implementation {
       id_reservations_.submit_command(id, allocation->count);
       request_paced_decision();
     } else {
-      admin_queue_.submit_command(id, std::move(command));
+      admin_queue_.submit_command(id, std::move(command), std::move(api_token_name));
       request_paced_decision();
     }
   }
@@ -563,8 +564,9 @@ void Controller::handle_plan_result(PlanResult result, TimePoint /*now*/) {
   implementation_->handle_plan_result(std::move(result));
 }
 
-void Controller::submit_admin_command(AdminCommandId id, AdminCommand command, TimePoint now) {
-  implementation_->submit_admin_command(id, std::move(command), now);
+void Controller::submit_admin_command(AdminCommandId id, AdminCommand command, TimePoint now,
+                                      std::string api_token_name) {
+  implementation_->submit_admin_command(id, std::move(command), now, std::move(api_token_name));
 }
 
 void Controller::cancel_admin_command(AdminCommandId id) {

@@ -124,6 +124,7 @@ class Controller : public StateMachine {
     virtual void record_cluster_start() = 0;
     virtual void handle_admin_result(AdminResult result) = 0;
     virtual void handle_event(const ControllerEvent& event) = 0;
+    virtual void handle_api_token_change(const ApiTokens& /*tokens*/) {}
   };
 
   /// `sink` and `listener` must outlive the controller. The constructor calls neither.
@@ -139,7 +140,8 @@ class Controller : public StateMachine {
 
   /// Starts `command`, which ends in one Listener::handle_admin_result() unless it is cancelled.
   /// Only GetStatusCommand has a timeout.
-  void submit_admin_command(AdminCommandId id, AdminCommand command, TimePoint now);
+  void submit_admin_command(AdminCommandId id, AdminCommand command, TimePoint now,
+                            std::string api_token_name = {});
   /// Forgets a command. What it has committed stays in effect.
   void cancel_admin_command(AdminCommandId id);
   void record_exit_statement(const ExitStatement& statement);

@@ -73,7 +73,8 @@ class ControllerDaemon final : public AdminBackend, private Controller::Listener
     abandon_requests();
   }
 
-  std::optional<AdminResult> run_command(AdminCommand command, Duration timeout) override {
+  std::optional<AdminResult> run_command(AdminCommand command, Duration timeout,
+                                         const std::string& api_token_name) override {
     if (const auto* load = std::get_if<LoadPolicyCommand>(&command)) {
       const std::string refusal =
           store_.find_write_refusal(call_on_polling_thread([&] { return count_new_bytes(*load); }));
@@ -82,7 +83,7 @@ class ControllerDaemon final : public AdminBackend, private Controller::Listener
     const AdminCommandId id = ++last_command_id_;
     std::future<AdminResult> result = call_on_polling_thread([&] {
       std::future<AdminResult> future = pending_commands_[id].get_future();
-      controller_.submit_admin_command(id, std::move(command), Clock::now());
+      controller_.submit_admin_command(id, std::move(command), Clock::now(), api_token_name);
       return future;
     });
     if (result.wait_for(timeout) == std::future_status::ready) return result.get();
@@ -234,6 +235,8 @@ class ControllerDaemon final : public AdminBackend, private Controller::Listener
       command.mapped().set_value(std::move(result));
     }
   }
+
+  void handle_api_token_change(const ApiTokens& tokens) override { set_api_tokens(tokens); }
 
   void handle_event(const ControllerEvent& event) override {
     constexpr std::array kLevels = {spdlog::level::info, spdlog::level::warn, spdlog::level::err};

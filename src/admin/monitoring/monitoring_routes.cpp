@@ -10,6 +10,7 @@
 #include "admin/monitoring/dashboard_json.h"
 #include "admin/monitoring/metrics.h"
 #include "admin/policy_routes.h"
+#include "admin/token_routes.h"
 
 namespace flowring {
 namespace {
@@ -102,6 +103,7 @@ HttpResponse make_file_response(const StaticFile& file) {
 }  // namespace
 
 AccessLevel get_required_access_level(const HttpRequest& request) {
+  if (request.path.starts_with(kKeyRoutePrefix)) return AccessLevel::kKeyHolder;
   if (request.method != "GET") return AccessLevel::kAdmin;
   if (request.path == kMetricsPath || request.path == kDashboardDataPath) {
     return AccessLevel::kMonitoring;

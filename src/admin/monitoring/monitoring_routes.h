@@ -6,7 +6,7 @@
 namespace flowring {
 
 /// Each level includes those before it.
-enum class AccessLevel : std::uint8_t { kPublic, kMonitoring, kAdmin };
+enum class AccessLevel : std::uint8_t { kPublic, kMonitoring, kAdmin, kKeyHolder };
 
 /// Only the dashboard's static files, which hold no cluster data, are public.
 AccessLevel get_required_access_level(const HttpRequest& request);

@@ -8,6 +8,7 @@
 #include <variant>
 #include <vector>
 
+#include "cluster/api_token.h"
 #include "cluster/capacity.h"
 #include "cluster/command_history.h"
 #include "cluster/member.h"
@@ -123,11 +124,19 @@ struct FinalizeUpgradeCommand {
   std::optional<FencingToken> token = {};
 };
 
+/// Creates a named API token, or without `api_token` revokes it. Completes when every reachable
+/// controller has applied that.
+struct SetApiTokenCommand {
+  std::string name;
+  std::optional<ApiToken> api_token;
+  std::optional<FencingToken> token = {};
+};
+
 using AdminCommand =
     std::variant<GetStatusCommand, FinalizeUpgradeCommand, LoadPolicyCommand, SetSettingsCommand,
                  RemoveCardsCommand, ResumeCardsCommand, SetWeightCommand, WaitUntilBalancedCommand,
                  AllocateCardIdsCommand, ReadBarrierCommand, SetCapacityCommand,
-                 SetFailureDomainCommand>;
+                 SetFailureDomainCommand, SetApiTokenCommand>;
 
 /// Chosen by the caller, and unique among its unfinished commands.
 using AdminCommandId = std::uint64_t;

@@ -243,6 +243,45 @@ class SetCapacityOperation : public OperationBase<SetCapacityCommand> {
   }
 };
 
+class SetApiTokenOperation : public OperationBase<SetApiTokenCommand> {
+ public:
+  using OperationBase::OperationBase;
+
+  std::optional<CommandScope> get_scope() const override { return CommandScope::kSettings; }
+
+  bool add_changes(EntryBuilder& builder, TimePoint /*now*/) override {
+    ApiTokens tokens = state_.get_api_tokens();
+    if (!command_.api_token) {
+      if (tokens.erase(command_.name) == 0) {
+        throw std::invalid_argument(fmt::format("no token has name={}", command_.name));
+      }
+    } else if (const auto other = std::ranges::find_if(tokens,
+                                                       [&](const auto& item) {
+                                                         return item.first == command_.name ||
+                                                                item.second.digest ==
+                                                                    command_.api_token->digest;
+                                                       });
+               other != tokens.end()) {
+      throw std::invalid_argument(
+          fmt::format("token {} has that name or digest: revoke it first", other->first));
+    } else if (tokens.size() == kMaxApiTokenCount) {
+      throw std::invalid_argument(fmt::format("at most {} tokens can exist", kMaxApiTokenCount));
+    } else {
+      tokens.emplace(command_.name, *command_.api_token);
+    }
+    builder.set_api_tokens(std::move(tokens));
+    return true;
+  }
+
+  Completion poll_completion(TimePoint /*now*/) override {
+    return complete_if(std::ranges::all_of(state_.get_members(), [&](const Member& member) {
+      return member.role != MemberRole::kController || !member.is_reachable() ||
+             member.node_id == context_.config.member.node_id ||
+             context_.peers.get_record(member.node_id).heartbeat_version >= commit_version_;
+    }));
+  }
+};
+
 class RemoveCardsOperation : public OperationBase<RemoveCardsCommand> {
  public:
   using OperationBase::OperationBase;
@@ -549,6 +588,9 @@ struct OperationFactory {
   }
   Result operator()(SetCapacityCommand command) const {
     return std::make_unique<SetCapacityOperation>(std::move(command), context);
+  }
+  Result operator()(SetApiTokenCommand command) const {
+    return std::make_unique<SetApiTokenOperation>(std::move(command), context);
   }
   Result operator()(RemoveCardsCommand command) const {
     return std::make_unique<RemoveCardsOperation>(std::move(command), context);

@@ -54,12 +54,13 @@ void AdminQueue::process_commands(Processor process) {
   }
 }
 
-void AdminQueue::submit_command(AdminCommandId id, AdminCommand command) {
+void AdminQueue::submit_command(AdminCommandId id, AdminCommand command,
+                                std::string api_token_name) {
   const std::optional<FencingToken> token = get_token(command);
   commands_.push_back(
       {id, make_admin_operation(std::move(command), context_),
        token.value_or(FencingToken{context_.config.member.node_id, ++last_token_sequence_}),
-       token.has_value()});
+       token.has_value(), std::move(api_token_name)});
 }
 
 void AdminQueue::cancel_command(AdminCommandId id) {
@@ -97,7 +98,7 @@ bool AdminQueue::commit_command(const PendingCommand& command, EntryBuilder& bui
   if (record == nullptr) {
     if (command.operation->add_changes(builder, now)) {
       // A command that changes nothing is recorded too, since no earlier one may follow it.
-      builder.record_command(command.token, *scope);
+      builder.record_command(command.token, *scope, command.api_token_name);
     }
     return false;
   }

@@ -15,7 +15,7 @@ class AdminQueue {
       : context_(context), listener_(listener) {}
 
   bool is_empty() const { return commands_.empty(); }
-  void submit_command(AdminCommandId id, AdminCommand command);
+  void submit_command(AdminCommandId id, AdminCommand command, std::string api_token_name);
   void cancel_command(AdminCommandId id);
 
   /// Adds the changes of at most one policy load and one other command.
@@ -34,6 +34,7 @@ class AdminQueue {
     FencingToken token;
     /// False if the queue issued `token`, which then only identifies the command.
     bool is_fenced = false;
+    std::string api_token_name;
     bool is_committed = false;
   };
 

@@ -1,6 +1,7 @@
 #include "controller/admin/event_reporter.h"
 
 #include <algorithm>
+#include <array>
 #include <utility>
 
 #include <fmt/core.h>
@@ -41,6 +42,10 @@ void EventReporter::handle_rebalance_progress(bool is_degraded, bool is_rebalanc
 }
 
 void EventReporter::report_changes(const StateChange& change) {
+  report_named_callers();
+  if (api_tokens_ != state_.get_api_tokens()) {
+    report_api_token_changes();
+  }
   if (change.has_member_change) {
     report_member_changes();
   }
@@ -64,6 +69,34 @@ void EventReporter::report_changes(const StateChange& change) {
     log_event(Severity::kError, describe_loss(count));
     if (has_previous_state_) {
       history_.add_loss(count);
+    }
+  }
+}
+
+void EventReporter::report_named_callers() {
+  constexpr std::array kScopeNames = {"the policy", "the settings", "cards or the capacity",
+                                      "the reserved card ids"};
+  const std::vector<CommandRecord>& records = state_.get_command_history().get_records();
+  for (auto record = records.rbegin();
+       record != records.rend() && record->commit_version == state_.get_version(); ++record) {
+    if (!record->api_token_name.empty()) {
+      report_change(fmt::format("API token {} changed {}", record->api_token_name,
+                                kScopeNames.at(static_cast<std::size_t>(record->scope))));
+    }
+  }
+}
+
+void EventReporter::report_api_token_changes() {
+  const ApiTokens old_tokens = std::exchange(api_tokens_, state_.get_api_tokens());
+  listener_.handle_api_token_change(api_tokens_);
+  for (const auto& [name, token] : old_tokens) {
+    if (!api_tokens_.contains(name)) {
+      report_change(fmt::format("API token {} was revoked", name));
+    }
+  }
+  for (const auto& [name, token] : api_tokens_) {
+    if (!old_tokens.contains(name)) {
+      report_change(fmt::format("API token {} was created", name));
     }
   }
 }

@@ -19,6 +19,8 @@ class EventReporter {
 
  private:
   void report_changes(const StateChange& change);
+  void report_api_token_changes();
+  void report_named_callers();
   void report_member_changes();
   void report_member_change(const Member& old_member, const Member& member);
   void report_change(const std::string& text);
@@ -34,6 +36,7 @@ class EventReporter {
   std::uint64_t start_generation_ = 0;
   MemberTable members_;
   CapacitySetting capacity_;
+  ApiTokens api_tokens_;
   NodeId leader_ = kNoNode;
   RingVersion policy_version_ = 0;
   ProtocolVersion protocol_version_ = kFirstProtocolVersion;
