@@ -17,6 +17,11 @@ Zero-copy would need page-aligned buffers of 4,096 bytes, or huge pages. It had 
 
 The checksum change adds a mask and two comparisons of a field in the cache line that the bridge already reads. It was not measured, since no available device sets the flag.
 
+## Later distributions
+
+Debian 13 and Ubuntu 24.04 have no `libboost1.81-dev`, and their DPDK packages have other names. The installer now takes `libboost-dev` there, and the package's dependency follows DPDK's version.
+In a Debian 13 chroot (GCC 14.2, DPDK 24.11), `scripts/package.sh` gave no compiler warning, the package installed, and `up` and `generate` passed. The tests did not run there. No Ubuntu system was available.
+
 ## Combined UDP frames on old kernels
 
 | Option | Outcome |
