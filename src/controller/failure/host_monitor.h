@@ -36,9 +36,6 @@ class HostMonitor {
   /// its link's queue explains. If all of several other hosts do, the leader's host is the distant
   /// one.
   bool is_distant(NodeId node, TimePoint now) const;
-  bool has_congested_link(NodeId node) const {
-    return channel_.get_queueing_delay(node) > state_.get_settings().slow_delay / 4;
-  }
   /// Returns the stall that `node` may have if it runs on another host, where the leader cannot see
   /// its process. A failover's entry makes all survivors busy at once, so they get more.
   Duration get_stall_allowance(NodeId node, TimePoint now) const;

@@ -87,14 +87,11 @@ Suspicions SlowPartSelector::select_slow_part() const {
   return allows_failover(part, first_report_time) ? part : Suspicions{};
 }
 
-/// The backlog must be a queue at `card`, and not the latency of a card that keeps up. An interface
-/// card also reports itself while it waits for most service cards, so it needs further evidence.
-/// A paused process reports no busy time.
+/// The backlog must be a queue at `card`, and not the latency of a card that keeps up. A paused
+/// process reports no busy time.
 bool SlowPartSelector::is_saturated(const Member& card, const Slowness& slowness) const {
   return slowness.busy_fraction >= kMinBusyFraction ||
-         (is_current(backlogs.get_cards().at(card.node_id).severe_report_time) &&
-          (card.role == MemberRole::kServiceCard || slowness.has_stall ||
-           slowness.has_nearly_stopped || hosts.has_congested_link(card.node_id)));
+         is_current(backlogs.get_cards().at(card.node_id).severe_report_time);
 }
 
 bool SlowPartSelector::is_slow(const Member& card, const Slowness& slowness) const {
@@ -179,10 +176,7 @@ SlowPartSelector::Slowness SlowPartSelector::measure_slowness(const Member& card
   const bool is_urgent = card.role == MemberRole::kServiceCard &&
                          is_current(backlog.severe_report_time) && has_nearly_stopped;
   return {to_duration(seconds - packet_count / expected_rate),
-          to_duration(is_urgent ? urgent_seconds : 0),
-          has_stall,
-          has_nearly_stopped,
-          busy_seconds / seconds,
+          to_duration(is_urgent ? urgent_seconds : 0), has_stall, busy_seconds / seconds,
           fmt::format("in {:.0f} ms it decided {:.0f}% of the packets that a healthy card does "
                       "(it was {:.0f}% busy; the others now decide {:.0f}%)",
                       1000 * seconds, 100 * packet_count / seconds / healthy_rate,

@@ -40,7 +40,6 @@ struct SlowPartSelector {
     /// The part of `lost_time` since its last stall, if it has nearly stopped.
     Duration urgent_lost_time{};
     bool has_stall = false;
-    bool has_nearly_stopped = false;
     double busy_fraction = 0;
     std::string evidence = {};
   };

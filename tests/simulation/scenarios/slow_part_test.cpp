@@ -161,6 +161,20 @@ INSTANTIATE_TEST_SUITE_P(Patterns, ThrottledPartTest,
                                          std::tuple(3, kFirstInterfaceCardId + 1, 60, 1),
                                          std::tuple(3, kFirstInterfaceCardId + 1, 100, 3)));
 
+// It seems idle, its heartbeats are on time, and it decides a third of what any card ever has.
+TEST_F(SlowPartTest, interface_card_with_short_pauses_loses_its_load) {
+  loaded_.emplace(environment_, LoadedCluster::make_config(3)).set_packet_rate(300'000);
+  Process& card = loaded_->cluster.get_member(kFirstInterfaceCardId + 1);
+  for (Duration delay{}; delay < 3s; delay += 32ms) {
+    environment_.schedule_event(delay, [&] { card.pause_process(); });
+    environment_.schedule_event(delay + 30ms, [&] { card.resume_process(); });
+  }
+  EXPECT_LE(wait_for_suspicion(kFirstInterfaceCardId + 1, true, 3s), 1s);
+  environment_.run_for(1s);
+  check_saved_packets(1s);
+  EXPECT_THAT(get_suspected_ids(), ElementsAre(kFirstInterfaceCardId + 1));
+}
+
 TEST_F(SlowPartTest, host_whose_inbound_link_nearly_stops_loses_its_load) {
   Process& card = start_load(LoadedCluster::make_config(6), 0.3).get_member(2);
   card.host.inbound.bytes_per_second = 1e4;
