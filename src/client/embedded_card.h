@@ -100,6 +100,7 @@ class EmbeddedCard final : public IngressSession,
                     Verdict verdict, std::uint64_t counted_mask) override;
   bool consume_abandonment() override { return is_withdrawing_; }
   bool is_closed(std::uint32_t /*session_index*/) const override { return is_withdrawing_; }
+  bool is_within_fair_share(std::uint32_t /*session_index*/) const override { return false; }
 
   TimePoint get_router_time() const { return cycle_time_ - router_.get_omitted_time(); }
   std::optional<DevicePathId> resolve_device_path(std::size_t path_index);

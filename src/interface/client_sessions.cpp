@@ -69,6 +69,7 @@ void ClientSessions::open_session(NodeId client, std::uint32_t session_id, TimeP
   free_indexes_.pop_back();
   indexes_by_client_[client] = session_index;
   identities_[session_index] = identity;
+  fair_share_.reset_session(session_index);
   Session& session = sessions_[session_index];
   session.client = client;
   session.session_id = session_id;
@@ -154,6 +155,7 @@ std::optional<std::uint32_t> ClientSessions::admit_batch(NodeId client, const Cl
   }
   ++session.next_batch_sequence;
   session.pending_count += header.count;
+  fair_share_.record_packets(session_index, header.count);
   return session_index;
 }
 
@@ -163,7 +165,10 @@ void ClientSessions::mark_busy(std::uint32_t session_index) {
   }
 }
 
-void ClientSessions::process_tick() {
+void ClientSessions::process_tick(TimePoint now) {
+  if (fair_share_.is_update_due(now)) {
+    fair_share_.update_shares(verdict_counts_.count_decided_packets(), now);
+  }
   for (const std::uint32_t session_index : busy_indexes_) {
     ++sessions_[session_index].silent_tick_count;
   }

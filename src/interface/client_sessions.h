@@ -8,6 +8,7 @@
 
 #include "base/fifo.h"
 #include "cluster/reports.h"
+#include "interface/fair_share.h"
 #include "steering/verdict_counts.h"
 #include "steering/verdict_sink.h"
 
@@ -44,6 +45,9 @@ class ClientSessions final : public VerdictSink {
   bool is_closed(std::uint32_t session_index) const override {
     return sessions_[session_index].client == kNoNode;
   }
+  bool is_within_fair_share(std::uint32_t session_index) const override {
+    return fair_share_.is_within_share(session_index);
+  }
 
   /// Returns the session index if the batch is the session's next one and is not late. The caller
   /// must then pass each of its packets to add_verdicts() once.
@@ -63,8 +67,8 @@ class ClientSessions final : public VerdictSink {
   /// As is_busy(), but ignores `ignored_count` of the pending packets.
   bool is_busy_beyond(std::size_t ignored_count) const;
 
-  /// Handles a SilenceTimer tick: schedules keep-alives.
-  void process_tick();
+  /// Handles a SilenceTimer tick: schedules keep-alives, and updates the fair shares.
+  void process_tick(TimePoint now);
 
   /// Sends views, verdicts and keep-alives. What the sink refuses waits for the next call.
   void send_output(TimePoint now);
@@ -110,6 +114,7 @@ class ClientSessions final : public VerdictSink {
   std::uint64_t ignored_batch_count_ = 0;
   std::uint64_t refused_session_count_ = 0;
   VerdictCounts verdict_counts_;
+  FairShare fair_share_;
   /// By session index.
   std::vector<ClientIdentity> identities_;
   ProtocolVersion protocol_version_ = 0;  ///< 0 before the first view.

@@ -113,7 +113,7 @@ void InterfaceCard::handle_peer_event(const PeerEvent& event, TimePoint now) {
 TimePoint InterfaceCard::process_timeouts(TimePoint now) {
   cycle_time_ = now;
   if (driver_.monitor_links(now)) {
-    sessions_.process_tick();
+    sessions_.process_tick(now);
     sessions_.close_idle_sessions(now);
   }
   // The agent can deliver entries and held messages, so it runs before the output is sent.

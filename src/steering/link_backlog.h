@@ -11,7 +11,7 @@ namespace flowring {
 class LinkBacklog {
  public:
   /// Which arriving packets a standing queue makes the interface card refuse.
-  enum class Congestion : std::uint8_t { kNone, kRefuseOpening, kRefuseAll };
+  enum class Congestion : std::uint8_t { kNone, kRefuseOpening, kRefuseExcess };
 
   struct QueueState {
     /// Of the unsent packets.
@@ -25,7 +25,15 @@ class LinkBacklog {
   Congestion record_draining_tick(const QueueState& queue, Duration max_hold, TimePoint now);
   void end_backlog() { start_time_ = TimePoint::max(); }
 
-  /// Call for each arriving packet during kRefuseOpening. An opening packet may belong to a saved
+  /// Call for each arriving packet during kRefuseExcess, before admit_packet(). A session within
+  /// its fair share is refused only if its packet would expire.
+  bool has_room(std::size_t unsent_count, bool is_within_share) {
+    const bool has_room = unsent_count < (is_within_share ? max_unsent_count_ : target_count_);
+    has_refusal_ |= !has_room;
+    return has_room;
+  }
+
+  /// Call for each arriving packet during a congestion. An opening packet may belong to a saved
   /// connection, and refusing a few shortens no queue, so only those of a flood are refused.
   bool admit_packet(bool is_opening) {
     const int credit = opening_credit_ + (is_opening ? -kPacketsPerOpening : 1);
@@ -40,7 +48,8 @@ class LinkBacklog {
   static constexpr int kPacketsPerOpening = 32;
   static constexpr int kMaxOpeningCredit = 256 * kPacketsPerOpening;
 
-  Duration predict_queueing_delay(const QueueState& queue, TimePoint now);
+  /// Returns the packets that the link sends in a second.
+  double measure_drain_rate(const QueueState& queue, TimePoint now);
 
   /// Since when the service card has been replying without the queue becoming empty.
   TimePoint start_time_ = TimePoint::max();
@@ -51,6 +60,12 @@ class LinkBacklog {
   Duration draining_duration_{};
   /// The pending packets shortly after the start of the backlog.
   std::size_t early_pending_count_ = 0;
+  /// An overload ends `max_hold` after its last refusal.
+  TimePoint overload_end_time_ = TimePoint::min();
+  /// The limits of has_room(), and whether it has returned false since the last tick.
+  std::size_t target_count_ = 0;
+  std::size_t max_unsent_count_ = 0;
+  bool has_refusal_ = false;
 };
 
 }  // namespace flowring

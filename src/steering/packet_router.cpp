@@ -14,7 +14,10 @@ namespace {
 /// Packets that can only open a connection are refused at this fraction of that limit.
 constexpr std::size_t kOpeningShareDivisor = 4;
 
-/// Limits the scans for expired packets, each of which reads every pending packet's handle.
+/// A session within its fair share may use this multiple of that limit.
+constexpr std::size_t kFairShareFactor = 4;
+
+/// Limits the scans for expired packets, each of which visits every link.
 constexpr int kExpiryScansPerMaxHold = 32;
 
 template <typename Value>
@@ -131,14 +134,16 @@ void PacketRouter::admit_all_packets(std::span<const StoredRequest<Address>> req
 }
 
 template <typename Address>
-void PacketRouter::admit_each_packet(std::span<const StoredRequest<Address>> requests,
-                                     PendingPacket first_packet, PacketNumbers numbers) {
+[[gnu::flatten, gnu::noinline]] void PacketRouter::admit_each_packet(
+    std::span<const StoredRequest<Address>> requests, PendingPacket first_packet,
+    PacketNumbers numbers) {
+  const bool is_within_share =
+      sessions_.is_within_fair_share(context_.pool.get_batch(first_packet).session_index);
   for (std::uint32_t offset = 0; offset < requests.size(); ++offset) {
     PendingPacket packet = first_packet.select_packet(offset, requests[offset].id.get_hash());
     packet.skip_numbers(numbers.get_number(offset) - offset);
-    if (admit_packet(get_packet_partition(packet), requests[offset].get_kind())) {
+    if (admit_packet(packet, requests[offset].get_kind(), is_within_share)) {
       context_.pool.admit_packets(1);
-      steer_packet(packet);
     } else {
       context_.pool.refuse_packet(
           packet, make_failure_verdict(requests[offset].is_resent(), Reason::kOverload));
@@ -159,15 +164,29 @@ bool PacketRouter::has_room_for_batch() const {
              pool.get_free_count();
 }
 
-bool PacketRouter::admit_packet(PartitionId partition, PacketKind kind) {
+/// Queues `packet`, which has just arrived, or returns false.
+bool PacketRouter::admit_packet(PendingPacket packet, PacketKind kind, bool is_within_share) {
   const bool is_opening = kind == PacketKind::kTcpSyn || kind == PacketKind::kSctpInit;
-  const std::size_t limit =
-      context_.pool.get_free_count() / (is_opening ? kOpeningShareDivisor : 1);
-  if (steering_table_.get_link(partition) == kNoLink) {
-    return held_count_ < limit && holds_.contains(partition);
+  const std::size_t limit = context_.pool.get_free_count() *
+                            (is_within_share ? kFairShareFactor : 1) /
+                            (is_opening ? kOpeningShareDivisor : 1);
+  const PartitionId partition = get_packet_partition(packet);
+  const LinkIndex link_index = steering_table_.get_link(partition);
+  if (link_index == kNoLink) {
+    const bool has_room = held_count_ < limit && holds_.contains(partition);
+    if (has_room) {
+      steer_packet(packet);
+    }
+    return has_room;
   }
-  ServiceLink& link = links_[steering_table_.get_link(partition)];
-  return link.get_pending_count() < limit && link.admit_packet(is_opening);
+  ServiceLink& link = links_[link_index];
+  if (link.get_pending_count() >= limit || !link.admit_packet(is_opening, is_within_share)) {
+    return false;
+  }
+  link.enqueue_packet(packet);
+  unsent_flags_[link_index] = 1;
+  has_unsent_packets_ = true;
+  return true;
 }
 
 void PacketRouter::steer_packet(PendingPacket packet) {
@@ -399,9 +418,11 @@ void PacketRouter::confirm_fence_notice(NodeId service_card, std::uint16_t fence
 }
 
 void PacketRouter::expire_packets(TimePoint now) {
-  if (!sessions_.consume_abandonment() && now < next_expiry_time_) [[likely]] {
+  const bool has_abandonment = sessions_.consume_abandonment();
+  if (!has_abandonment && now < next_expiry_time_) [[likely]] {
     return;
   }
+  const TimePoint max_arrival_time = has_abandonment ? TimePoint::max() : now - context_.max_hold;
   next_expiry_time_ = now + context_.max_hold;
   for (auto& [partition, hold] : holds_) {
     held_count_ -= std::erase_if(
@@ -409,12 +430,13 @@ void PacketRouter::expire_packets(TimePoint now) {
   }
   for (ServiceLink& link : links_) {
     if (link.get_pending_count() != 0) {
-      link.take_packets([&](PendingPacket packet, bool is_sent) {
-        if (!is_sent && sessions_.is_closed(context_.pool.get_batch(packet).session_index)) {
-          mark_if_overtakable(link, packet);
-        }
-        return expire_packet(packet, is_sent, now);
-      });
+      link.take_old_packets(
+          context_.pool, max_arrival_time, [&](PendingPacket packet, bool is_sent) {
+            if (!is_sent && sessions_.is_closed(context_.pool.get_batch(packet).session_index)) {
+              mark_if_overtakable(link, packet);
+            }
+            return expire_packet(packet, is_sent, now);
+          });
     }
   }
   next_expiry_time_ = std::max(next_expiry_time_, now + context_.max_hold / kExpiryScansPerMaxHold);

@@ -141,7 +141,7 @@ class PacketRouter {
   template <typename Address>
   void admit_all_packets(std::span<const StoredRequest<Address>> requests,
                          PendingPacket first_packet, const LinkIndex* link_indexes);
-  bool admit_packet(PartitionId partition, PacketKind kind);
+  bool admit_packet(PendingPacket packet, PacketKind kind, bool is_within_share);
   bool has_room_for_batch() const;
   std::size_t send_link_group(std::span<const LinkIndex> link_indexes, TimePoint now);
   void prefetch_request_state(std::span<const LinkIndex> link_indexes, TimePoint now) const;

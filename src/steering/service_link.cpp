@@ -80,7 +80,9 @@ bool ServiceLink::send_requests(Context& context, TimePoint now) {
     is_suspended_ = false;
     late_arrival_time_ = TimePoint::min();
     fence_number_ = next_fence_number_;
-    context.pool.sort_by_arrival_time(get_unsent_packets());
+    if (!std::exchange(is_ordered_, true)) {
+      context.pool.sort_by_arrival_time(get_unsent_packets());
+    }
   }
   while (has_unsent_packets()) {
     if (is_blocked() || !send_batch(context, kMaxRequestsPerMessage, now)) {
@@ -151,7 +153,18 @@ bool ServiceLink::send_requests(Context& context, TimePoint now) {
   return true;
 }
 
-void ServiceLink::take_packets(const PacketFilter& filter) {
+void ServiceLink::take_old_packets(const RequestPool& pool, TimePoint max_arrival_time,
+                                   const PacketFilter& filter) {
+  const PacketSpan packets = get_unsent_packets();
+  const auto is_old = [&](PendingPacket packet) {
+    return pool.get_arrival_time(packet) <= max_arrival_time;
+  };
+  const auto end = is_ordered_ ? std::ranges::partition_point(packets, is_old) : packets.end();
+  filter_packets(filter, std::min<std::size_t>(end - packets.begin() + 1, packets.size()));
+}
+
+/// Applies `filter` to the sent packets, and to the first `unsent_count` of the others.
+void ServiceLink::filter_packets(const PacketFilter& filter, std::size_t unsent_count) {
   deferred_packets_.take_packets([&](PendingPacket packet) { return filter(packet, true); });
   for (PendingPacket& packet : packets_.get_values().first(sent_count_)) {
     if (!packet.is_cancelled() && filter(packet, true)) {
@@ -159,10 +172,13 @@ void ServiceLink::take_packets(const PacketFilter& filter) {
       ++cancelled_count_;
     }
   }
-  const std::span unsent_packets = get_unsent_packets();
-  const auto take_unsent = [&](PendingPacket packet) { return filter(packet, false); };
-  packets_.pop_back(unsent_packets.end() -
-                    std::remove_if(unsent_packets.begin(), unsent_packets.end(), take_unsent));
+  const std::span packets = packets_.get_values().first(sent_count_ + unsent_count);
+  const auto kept_end = std::remove_if(packets.begin() + sent_count_, packets.end(),
+                                       [&](PendingPacket packet) { return filter(packet, false); });
+  if (kept_end != packets.end()) {
+    packets_.pop_front(std::copy_backward(packets.begin(), kept_end, packets.end()) -
+                       packets.begin());
+  }
 }
 
 void ServiceLink::discard_batches() {

@@ -48,9 +48,11 @@ class alignas(64) ServiceLink {
   /// Sends an empty batch unless a reply is outstanding. Returns true once it is answered.
   bool probe_card(Context& context, TimePoint now);
   /// Returns false if the congestion refuses an arriving packet.
-  bool admit_packet(bool is_opening) {
+  bool admit_packet(bool is_opening, bool is_within_share) {
     return congestion_ == Congestion::kNone ||
-           (congestion_ == Congestion::kRefuseOpening && backlog_.admit_packet(is_opening));
+           ((congestion_ == Congestion::kRefuseOpening ||
+             backlog_.has_room(get_unsent_count(), is_within_share)) &&
+            backlog_.admit_packet(is_opening));
   }
   /// Returns the arrival time of the packet that the next kReplies message answers first.
   std::optional<TimePoint> get_first_arrival_time(const RequestPool& pool) {
@@ -158,7 +160,11 @@ class alignas(64) ServiceLink {
   }
 
   /// Removes the packets that `filter` takes; replies to them are ignored from then on.
-  void take_packets(const PacketFilter& filter);
+  void take_packets(const PacketFilter& filter) { filter_packets(filter, get_unsent_count()); }
+  /// As take_packets(), but it may skip the unsent packets after the first that arrived later than
+  /// `max_arrival_time`. So its cost does not grow with a backlog.
+  void take_old_packets(const RequestPool& pool, TimePoint max_arrival_time,
+                        const PacketFilter& filter);
 
   /// Forgets the unanswered batches after the transport lost them. Requires no pending packets.
   void discard_batches();
@@ -196,6 +202,7 @@ class alignas(64) ServiceLink {
     const std::uint32_t max_count = liveness_.get_silent_tick_count() > 1 ? 0 : max_sent_count_;
     return sent_count_ >= max_count && !batch_sizes_.is_empty();
   }
+  void filter_packets(const PacketFilter& filter, std::size_t unsent_count);
   bool admit_first_reading(const Context& context, TimePoint process_time);
   bool send_batch(Context& context, std::size_t max_count, TimePoint now);
   void update_congestion(const Context& context, TimePoint now);

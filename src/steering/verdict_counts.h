@@ -18,6 +18,15 @@ class VerdictCounts {
     counts_[static_cast<std::uint8_t>(verdict)] += std::popcount(packet_mask);
   }
 
+  /// Returns the total without refusals and timeouts.
+  std::uint64_t count_decided_packets() const {
+    std::uint64_t count = 0;
+    for (std::size_t value = 0; value < counts_.size(); ++value) {
+      count += is_failure(static_cast<Verdict>(value)) ? 0 : counts_[value];
+    }
+    return count;
+  }
+
   /// Call it for every heartbeat too.
   void fill_statistics(CardStatistics& statistics, TimePoint now) {
     std::map<Verdict, std::uint64_t> totals;

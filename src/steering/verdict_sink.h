@@ -19,6 +19,8 @@ class VerdictSink {
   /// Returns whether a session with pending packets was closed since the previous call.
   virtual bool consume_abandonment() = 0;
   virtual bool is_closed(std::uint32_t session_index) const = 0;
+  /// Returns whether an overload must refuse the packets of other sessions first.
+  virtual bool is_within_fair_share(std::uint32_t session_index) const = 0;
 };
 
 }  // namespace flowring

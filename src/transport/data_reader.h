@@ -85,7 +85,8 @@ class DataReader {
     LinkType& link = *ready.link;
     const std::size_t size = link.get_data_entry_size();
     const std::size_t link_budget = is_cycle_full ? kMinLinkByteBudget : link_byte_budget_;
-    if (ready.byte_count + size > std::max(link_budget, link.get_min_read_budget())) {
+    if (const std::size_t end_count = ready.byte_count + size;
+        end_count > link_budget && end_count > link.get_min_read_budget()) {
       if (first_deferred_link_ == nullptr && is_cycle_full) {
         first_deferred_link_ = &link;
       }

@@ -137,6 +137,11 @@ class QueueReader {
   /// Returns the bytes of the queue that the next message occupies. Requires has_message().
   std::uint32_t get_entry_size() const { return get_queue_entry_size(get_header().message_size); }
 
+  /// Returns the result of the next read_message(). Requires has_message().
+  ByteSpan peek_message() const {
+    return {&memory_->bytes[offset_ + sizeof(QueueEntryHeader)], get_header().message_size};
+  }
+
   /// Requires has_message(). The result stays valid until release_messages().
   ByteSpan read_message() {
     const QueueEntryHeader header = get_header();

@@ -94,7 +94,14 @@ class alignas(2 * kQueueLineSize) SharedMemoryLink final : public Link {
     return message;
   }
 
-  std::size_t get_min_read_budget() const { return min_read_budget_; }
+  /// Requires a data message. A round reads one message per link, and a client's has more packets
+  /// than a reply. With equal budgets, a saturated interface card would start more than it ends.
+  std::size_t get_min_read_budget() const {
+    const auto* header = ByteReader(data_reader_.peek_message()).read_value<MessageHeader>();
+    const bool is_reply = header != nullptr && (header->type == MessageType::kReplies ||
+                                                header->type == MessageType::kDeferredReplies);
+    return std::max<std::size_t>(min_read_budget_, is_reply ? kChannelByteBudget : 0);
+  }
   void set_min_read_budget(std::uint32_t byte_count) { min_read_budget_ = byte_count; }
 
   /// A snapshot fills the control queue once, whereas data backlogs recur.

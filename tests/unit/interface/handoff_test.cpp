@@ -146,7 +146,7 @@ TEST_F(RouterTest, requests_report_a_refusal_for_max_hold_unless_its_session_was
   submit_packet(0);
   sessions.open_session(kClient, 0, now);
   run_duty_cycle();
-  packet_count = 0;
+  batch_counts[kClient] = 0;
   verdicts.clear();
   EXPECT_FALSE(reports_refusal(kAccept));
 }

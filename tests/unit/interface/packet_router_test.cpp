@@ -504,7 +504,7 @@ TEST_F(RouterTest, late_client_batch_is_rejected_with_its_successors) {
 TEST_F(RouterTest, keep_alives_are_sent_only_while_packets_are_pending) {
   const auto count_keep_alives = [&] {
     for (std::uint32_t tick = 0; tick < SilenceTimer::kTicksPerTimeout; ++tick) {
-      sessions.process_tick();
+      sessions.process_tick(now);
       sessions.send_output(now);
     }
     return sink.take_messages(kClient).size();

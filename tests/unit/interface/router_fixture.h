@@ -72,7 +72,8 @@ class RouterTest : public testing::Test {
 
   template <typename Address = Ipv4Address>
   std::uint32_t submit_packet(PartitionId partition, PacketKind kind = PacketKind::kData,
-                              std::uint32_t partition_count = kTestPartitionCount) {
+                              std::uint32_t partition_count = kTestPartitionCount,
+                              NodeId client = kClient) {
     Descriptor<Address> descriptor{};
     descriptor.kind = kind;
     descriptor.sequence = packet_count;
@@ -81,9 +82,9 @@ class RouterTest : public testing::Test {
            partition) {
       ++descriptor.source_port;
     }
-    const ClientHeader header{{}, 0, packet_count, to_clock_ns(now), 1, 0, packet_count};
+    const ClientHeader header{{}, 0, batch_counts[client]++, to_clock_ns(now), 1, 0, packet_count};
     router.route_packets<Address>({&descriptor, 1},
-                                  sessions.admit_batch(kClient, header, now).value(), header, now);
+                                  sessions.admit_batch(client, header, now).value(), header, now);
     return packet_count++;
   }
 
@@ -92,7 +93,13 @@ class RouterTest : public testing::Test {
     router.send_requests(now);
     router.flush_verdicts(now);
     sessions.send_output(now);
-    for (const MessageBytes& message : sink.take_messages(kClient)) {
+    for (const auto& [client, batch_count] : batch_counts) {
+      read_verdicts(client);
+    }
+  }
+
+  void read_verdicts(NodeId client) {
+    for (const MessageBytes& message : sink.take_messages(client)) {
       ByteReader reader(message);
       const std::uint32_t count = reader.read_value<SessionHeader>()->count;
       for (const VerdictGroup& group : reader.read_array<VerdictGroup>(count)) {
@@ -168,6 +175,8 @@ class RouterTest : public testing::Test {
   RingVersion ring_version = 1;
   std::array<Assignment, kTestPartitionCount> assignments;
   std::uint32_t packet_count = 0;
+  /// By client.
+  std::map<NodeId, std::uint32_t> batch_counts{{kClient, 0}};
   std::map<std::uint32_t, Verdict> verdicts;
   RecordingSink sink;
   FlowHasher hasher{HashKey{7}};

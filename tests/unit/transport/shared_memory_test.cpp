@@ -233,6 +233,20 @@ TEST_F(DoorbellTest, backlog_needs_no_further_doorbell_and_prevents_sleep) {
   EXPECT_EQ(receiver.get_gauge("shared_memory_links"), kSenderCount);
 }
 
+TEST_F(DoorbellTest, replies_pass_a_backlog_of_large_messages) {
+  constexpr std::size_t kReplyCount = 40;
+  std::string reply(400, 'r');
+  const MessageHeader header{.type = MessageType::kReplies};
+  std::memcpy(reply.data(), &header, sizeof header);
+  for (std::size_t count = 0; count < kReplyCount; ++count) {
+    ASSERT_TRUE(senders.front()->send_text(receiver.id, reply, Channel::kData));
+  }
+  send_from_all(std::string(kMaxMessageSize, 'x'), Channel::kData);
+  receiver.duty_cycle.run_once();
+  EXPECT_LT(receiver.data_messages.size(), kSenderCount);
+  EXPECT_EQ(std::ranges::count(receiver.data_messages, reply), kReplyCount);
+}
+
 TEST_F(DoorbellTest, removed_link_is_not_read_when_its_writer_rings) {
   receiver.transport.remove_peer(senders.back()->id);
   send_from_all("lease", Channel::kControl);
