@@ -131,6 +131,10 @@ class Client {
   /// can create a record, so kVerify becomes kVerifyAll.
   ChecksumMode get_checksum_mode() const;
 
+  /// Declares that the program answers a packet's sender when needs_reply() is true of its verdict.
+  /// Until then, results have the to_plain_verdict().
+  void enable_replies();
+
   /// Transmits the submitted packets. poll() and wait() also do. After a gap of over half
   /// `max_hold_ms`, each may wait for one round trip, for at most `suspicion_timeout_ms`.
   void flush();

@@ -126,12 +126,18 @@ ptrdiff_t flowring_submit_frame(flowring_client* client, size_t ingress_index,
 /* Applies to each frame that is submitted from now on. The default is FLOWRING_CHECKSUM_IGNORE. */
 void flowring_set_checksum_mode(flowring_client* client, enum flowring_checksum_mode mode);
 
+/* Declares that the program answers a packet's sender when its verdict asks for that. */
+void flowring_enable_replies(flowring_client* client);
+
 /* Transmits the submitted packets and waits up to `timeout_ns`, which may be 0, for a result.
  * Returns the number of results written, or -1. */
 ptrdiff_t flowring_poll_results(flowring_client* client, flowring_result* results, size_t capacity,
                                 int64_t timeout_ns);
 
 enum flowring_action flowring_get_action(uint8_t verdict);
+/* For a drop by `reject`, returns 16 for a TCP reset, or the code of an ICMP or ICMPv6 "destination
+ * unreachable". Otherwise returns -1, as always without flowring_enable_replies(). */
+int flowring_get_reject_code(uint8_t verdict);
 /* These return static strings, such as "accept" and "established". */
 const char* flowring_get_action_name(uint8_t verdict);
 const char* flowring_get_reason_name(uint8_t verdict);

@@ -35,11 +35,36 @@ enum class Verdict : std::uint8_t {};
 constexpr Verdict make_verdict(Action action, Reason reason) {
   return static_cast<Verdict>(static_cast<unsigned>(action) << 4U | static_cast<unsigned>(reason));
 }
+
+/// A rejection is a drop that the client should answer. Only a client that has called
+/// Client::enable_replies() gets one. Its code is kTcpResetCode, or that of an ICMP or ICMPv6
+/// "destination unreachable", by the packet's family. `reason` is kPolicy, kUnknown or kInvalid.
+inline constexpr std::uint8_t kTcpResetCode = 16;
+constexpr Verdict make_rejection(Reason reason, std::uint8_t code) {
+  return static_cast<Verdict>((static_cast<unsigned>(reason) + 1) << 5U | code);
+}
+constexpr bool is_rejection(Verdict verdict) {
+  return verdict >= make_rejection(Reason::kPolicy, 0) &&
+         verdict <= make_rejection(Reason::kInvalid, kTcpResetCode);
+}
+constexpr std::uint8_t get_reject_code(Verdict verdict) {
+  return static_cast<unsigned>(verdict) & 0x1FU;
+}
+
 constexpr Action get_action(Verdict verdict) {
-  return static_cast<Action>(static_cast<unsigned>(verdict) >> 4U);
+  return is_rejection(verdict) ? Action::kDrop
+                               : static_cast<Action>(static_cast<unsigned>(verdict) >> 4U);
 }
 constexpr Reason get_reason(Verdict verdict) {
-  return static_cast<Reason>(static_cast<unsigned>(verdict) & 0xFU);
+  const auto value = static_cast<unsigned>(verdict);
+  return static_cast<Reason>(is_rejection(verdict) ? (value >> 5U) - 1 : value & 0xFU);
+}
+
+/// Returns true if the verdict asks the client to answer the packet's sender.
+constexpr bool needs_reply(Verdict verdict) { return static_cast<unsigned>(verdict) >= 0x50; }
+/// Returns the verdict that a client without replies gets.
+constexpr Verdict to_plain_verdict(Verdict verdict) {
+  return make_verdict(get_action(verdict), get_reason(verdict));
 }
 
 /// Return the lower-case names that `flowring replay` prints.

@@ -94,6 +94,12 @@ void register_bridge_command(CLI::App& app, GlobalOptions& options) {
           ->needs("--dpdk");
   command->add_option("--name", arguments->name,
                       "Its unique name in `status` [HOST:DEVICE:DEVICE]");
+  command
+      ->add_option("--reject-rate", arguments->reject_rate,
+                   "The most replies a second that `reject` sends, for each queue of a device")
+      ->transform(expand_count)
+      ->check(CLI::Range(0, 1'000'000'000))
+      ->capture_default_str();
   command->add_flag("--propagate-link-state", arguments->propagates_link_state,
                     "Take a link down while the other is down or the cluster is unreachable");
   CLI::Option* zone = command->add_option("--zone", classifier.zone, "The zone of every packet");

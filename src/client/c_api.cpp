@@ -168,11 +168,18 @@ void flowring_set_checksum_mode(flowring_client* client, flowring_checksum_mode 
   client->set_checksum_mode(static_cast<flowring::ChecksumMode>(mode));
 }
 
+void flowring_enable_replies(flowring_client* client) { client->enable_replies(); }
+
 ptrdiff_t flowring_poll_results(flowring_client* client, flowring_result* results, size_t capacity,
                                 int64_t timeout_ns) {
   const std::span values(reinterpret_cast<flowring::PacketResult*>(results), capacity);
   return flowring::catch_exceptions(
       [&] { return client->wait(values, std::chrono::nanoseconds(timeout_ns)); });
+}
+
+int flowring_get_reject_code(uint8_t verdict) {
+  const flowring::Verdict value{verdict};
+  return flowring::is_rejection(value) ? flowring::get_reject_code(value) : -1;
 }
 
 flowring_action flowring_get_action(uint8_t verdict) {

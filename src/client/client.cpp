@@ -284,6 +284,8 @@ ChecksumMode Client::get_checksum_mode() const {
   return implementation_->frames.get_checksum_mode();
 }
 
+void Client::enable_replies() { implementation_->core.enable_replies(); }
+
 void Client::flush() { implementation_->run_duty_cycle(); }
 
 std::size_t Client::poll(std::span<PacketResult> results) {

@@ -65,6 +65,7 @@ class ClientCore final : public StateMachine,
     return directory_.get_device_path_status(path_index);
   }
   void select_device_path(std::size_t path_index);
+  void enable_replies() { sends_replies_ = true; }
 
   /// Submitted packets are sent by the next process_timeouts().
   template <typename Address>
@@ -215,6 +216,7 @@ class ClientCore final : public StateMachine,
   std::uint32_t embedded_session_id_ = 0;
   /// `embedded_card_` is the route of every ingress.
   bool is_steering_ = false;
+  bool sends_replies_ = false;
   /// The batches that submit() has passed to `embedded_card_` since the last poll.
   std::vector<std::uint32_t> routed_batches_;
   std::vector<Ingress> ingresses_;

@@ -207,9 +207,18 @@ class PacketDecider {
     decision_.verdict =
         match.is_accepted
             ? make_verdict(Action::kAccept, reason)
-            : make_verdict(Action::kDrop,
-                           state == TrackingState::kInvalid ? reason : Reason::kPolicy);
+            : make_drop_verdict(match.rule_index,
+                                state == TrackingState::kInvalid ? reason : Reason::kPolicy);
     return match.is_accepted;
+  }
+
+  Verdict make_drop_verdict(std::uint32_t rule_index, Reason reason) const {
+    const RejectReply* const reply = rules_.policy->find_reject_reply(rule_index);
+    if (reply == nullptr) {
+      return make_verdict(Action::kDrop, reason);
+    }
+    const std::uint8_t icmp_code = kIsIpv6<Address> ? reply->icmpv6_code : reply->icmp_code;
+    return make_rejection(reason, reply->is_tcp_reset ? kTcpResetCode : icmp_code);
   }
 
   void open_connection(const RecordValue* existing) {

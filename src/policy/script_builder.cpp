@@ -492,7 +492,6 @@ void ScriptBuilder::add_offload_warning(const Token& token) {
 }
 
 void ScriptBuilder::push_reject(const Token& token) {
-  rule_.warnings.push_back(make_message(token, "drops the packet, and no reply is sent"));
   rule_.is_reject = true;
   push_verdict({"drop", token.line});
 }

@@ -34,7 +34,7 @@ class VerdictCounts {
     for (std::size_t value = 0; value < counts_.size(); ++value) {
       statistics.packet_count += counts_[value];
       if (counts_[value] != 0) {
-        totals[static_cast<Verdict>(value)] = counts_[value];
+        totals[to_plain_verdict(static_cast<Verdict>(value))] += counts_[value];
       }
     }
     auto increments = recent_counts_.record_totals(totals, now);

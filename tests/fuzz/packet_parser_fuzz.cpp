@@ -3,6 +3,7 @@
 #include "base/check.h"
 #include "packet/packet_kind.h"
 #include "packet/packet_parser.h"
+#include "packet/reply_frame.h"
 
 namespace flowring {
 namespace {
@@ -21,6 +22,24 @@ void check_result(PacketSteps<Address> steps) {
   FLOWRING_CHECK(counted_step_count == 1);
 }
 
+/// A reply is a valid packet, and never gets a reply of its own kind.
+void check_replies(ByteSpan frame) {
+  for (const bool is_reset : {false, true}) {
+    const auto build_reply = [&](ByteSpan bytes, ReplyFrame& reply) {
+      return is_reset ? build_tcp_reset(bytes, true, reply)
+                      : build_unreachable_error(bytes, true, 1, reply);
+    };
+    ReplyFrame reply{};
+    ReplyFrame second_reply{};
+    if (build_reply(frame, reply)) {
+      const ParsedPacket::variant packet =
+          parse_packet({.bytes = reply.get_bytes(), .checksum_mode = ChecksumMode::kVerify});
+      FLOWRING_CHECK(!std::holds_alternative<Verdict>(packet));
+      FLOWRING_CHECK(!build_reply(reply.get_bytes(), second_reply));
+    }
+  }
+}
+
 }  // namespace
 }  // namespace flowring
 
@@ -34,5 +53,6 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
       {kLinkTypes[data[0] % kLinkTypes.size()], std::as_bytes(std::span(data + 2, size - 2)),
        static_cast<std::uint32_t>(size - 2 + data[1]), 0, data[0] >= 128});
   std::visit([](const auto& result) { flowring::check_result(result); }, packet);
+  flowring::check_replies(std::as_bytes(std::span(data + 2, size - 2)));
   return 0;
 }

@@ -8,6 +8,7 @@
 #include "base/bytes.h"
 #include "base/clock.h"
 #include "base/fifo.h"
+#include "packet/reply_frame.h"
 #include "traffic/bridge/frame_counts.h"
 
 // A back end only moves frames. Classification, ordering and failure handling are the Forwarder's.
@@ -48,6 +49,11 @@ class FrameQueue {
   virtual bool has_backlog() const { return false; }
   virtual bool retry_frames(FrameCounts& /*counts*/) { return false; }
   virtual void free_frame(FrameBuffer* buffer) = 0;
+  /// Returns the frame in a buffer that is not yet transmitted or freed.
+  virtual Frame get_frame(FrameBuffer* buffer) const = 0;
+  /// Transmits up to kBurstSize frames on the receiving device. Does not block, and discards those
+  /// that the device does not take.
+  virtual void transmit_replies(std::span<const ReplyFrame> replies) = 0;
   /// Returns when any queue of this thread may have a frame, at the latest after `timeout`.
   virtual void wait_for_frames(std::chrono::milliseconds timeout) = 0;
 };

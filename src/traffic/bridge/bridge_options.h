@@ -36,6 +36,8 @@ struct BridgeOptions {
   std::vector<int> cpus;
   /// The limit, for each thread, on frames that await a verdict.
   std::size_t buffer_bytes = 64'000'000;
+  /// The most replies a second, for `reject`, to the frames of one queue.
+  std::uint64_t reject_rate = 10'000;
   /// Takes a link down while its frames cannot be forwarded. Off because it needs CAP_NET_ADMIN;
   /// set it if the adjacent routers have another path. See journal/bridge-operation.md.
   bool propagates_link_state = false;

@@ -47,11 +47,13 @@ Forwarder::Forwarder(const BridgeOptions& options, std::array<std::string, 2> de
       results_(4 * kBurstSize * queues.size()) {
   for (std::size_t index = 0; index < queues.size(); ++index) {
     static_cast<QueueAssignment&>(queues_[index]) = queues[index];
+    queues_[index].reject_budget = ReplyBudget(options.reject_rate);
   }
 }
 
 void Forwarder::configure_client(Client& client) {
   client.set_checksum_mode(ChecksumMode::kVerify);
+  client.enable_replies();
   const auto get_device = [&](std::size_t index) {
     // The name of a virtual DPDK device can exceed the kernel's limit.
     return DeviceIdentity{std::string_view(device_names_[index]).substr(0, kMaxDeviceNameLength),
@@ -220,13 +222,42 @@ void Forwarder::order_fragments(PendingFrames::FrameId id, PendingFrames::Direct
   return frame_count;
 }
 
+Outcome Forwarder::add_reply(const PendingFrame& frame, Verdict verdict, TimePoint now) {
+  QueueState& state = queues_[frame.queue_index];
+  const auto build_rejection = [&](ByteSpan bytes, bool is_checksum_verified, ReplyFrame& reply) {
+    const std::uint8_t code = get_reject_code(verdict);
+    return code == kTcpResetCode
+               ? build_tcp_reset(bytes, is_checksum_verified, reply)
+               : build_unreachable_error(bytes, is_checksum_verified, code, reply);
+  };
+  if (is_rejection(verdict) && state.replies.add_reply(*state.queue, frame.buffer,
+                                                       state.reject_budget, now, build_rejection)) {
+    return Outcome::kRejected;
+  }
+  return get_outcome(verdict);
+}
+
+[[gnu::noinline]] void Forwarder::answer_frames(const ResultGroup& group) {
+  const TimePoint now = Clock::now();
+  packet_ids_.remove_packets(group, [&](PendingFrames::FrameId id) {
+    const PendingFrame* const frame = pending_frames_.find_frame(id);
+    set_outcome(id,
+                frame != nullptr ? add_reply(*frame, group.verdict, now) : Outcome::kBufferFull);
+  });
+}
+
 [[gnu::flatten]] bool Forwarder::transmit_decided_frames(Duration timeout) {
   Client& client = connection_.get_client();
   const std::size_t result_count =
       timeout == Duration::zero() ? client.poll(results_) : client.wait(results_, timeout);
   for (const ResultGroup& group : std::span(results_).first(result_count)) {
     connection_.record_result(group);
-    if (group.first_packet_id < ClusterConnection::kProbeId) {
+    if (group.first_packet_id >= ClusterConnection::kProbeId) [[unlikely]] {
+      continue;
+    }
+    if (needs_reply(group.verdict)) [[unlikely]] {
+      answer_frames(group);
+    } else {
       const Outcome outcome = get_outcome(group.verdict);
       packet_ids_.remove_packets(group,
                                  [&](PendingFrames::FrameId id) { set_outcome(id, outcome); });
@@ -234,6 +265,7 @@ void Forwarder::order_fragments(PendingFrames::FrameId id, PendingFrames::Direct
   }
   bool has_work = result_count != 0;
   for (QueueState& state : queues_) {
+    state.replies.flush_replies(*state.queue);
     has_work |= state.queue->retry_frames(state.counts);
     if (!state.output.is_empty()) {
       state.queue->transmit_frames(state.output, state.counts);

@@ -9,6 +9,7 @@
 #include "traffic/bridge/direction_hasher.h"
 #include "traffic/bridge/packet_id_table.h"
 #include "traffic/bridge/pending_frames.h"
+#include "traffic/bridge/reply_sender.h"
 
 namespace flowring::bridge {
 
@@ -31,6 +32,8 @@ class alignas(64) Forwarder {
     /// Accepted frames that the device has not taken yet.
     Fifo<FrameBuffer*> output;
     FrameCounts counts;
+    ReplySender replies;
+    ReplyBudget reject_budget{0};
   };
 
   /// Prepares a new Client.
@@ -54,6 +57,10 @@ class alignas(64) Forwarder {
   void record_submission(std::span<const PendingFrames::FrameId> frame_ids,
                          std::size_t submitted_count);
   void set_outcome(PendingFrames::FrameId id, Outcome outcome);
+  /// Discards the frames of `group`, for whose verdict needs_reply() is true, and answers them.
+  void answer_frames(const ResultGroup& group);
+  /// Returns the outcome of `frame`.
+  Outcome add_reply(const PendingFrame& frame, Verdict verdict, TimePoint now);
   /// Returns false if there was no result and no frame to transmit.
   bool transmit_decided_frames(Duration timeout);
   void release_frame(const PendingFrame& frame, Outcome outcome);

@@ -12,7 +12,8 @@ namespace flowring::bridge {
 /// What became of a received frame.
 enum class Outcome : std::uint8_t {
   kForwarded,
-  kDropped,  ///< By the policy, or as malformed.
+  kDropped,   ///< By the policy, or as malformed.
+  kRejected,  ///< Dropped by `reject`, and answered.
   kRefused,
   kTimeout,
   kNotIp,
@@ -22,9 +23,9 @@ enum class Outcome : std::uint8_t {
   kTransmitError,  ///< It was accepted, but the device is down or congested, or its MTU is smaller.
 };
 
-inline constexpr std::array<std::string_view, 9> kOutcomeNames = {
-    "forwarded",   "dropped",         "refused",     "timeout",       "not_ip",
-    "buffer_full", "socket_overflow", "unsupported", "transmit_error"};
+inline constexpr std::array<std::string_view, 10> kOutcomeNames = {
+    "forwarded", "dropped",     "rejected",        "refused",     "timeout",
+    "not_ip",    "buffer_full", "socket_overflow", "unsupported", "transmit_error"};
 
 /// One thread adds counts, and any thread may read them.
 class FrameCounts {

@@ -61,6 +61,20 @@ class SegmentationOffloads {
   std::atomic<std::uint64_t> features_ = 0;
 };
 
+/// Returns the result of sendmmsg(). `get_parts(frame)` returns its OffloadHeader and its bytes.
+int send_messages(const FileDescriptor& socket, const auto& frames, const auto& get_parts) {
+  static_assert(kBurstSize <= kMaxTransmitCount);
+  std::array<std::array<iovec, 2>, kMaxTransmitCount> parts;
+  std::array<mmsghdr, kMaxTransmitCount> messages;
+  for (std::size_t index = 0; index < frames.size(); ++index) {
+    const auto [offload, bytes] = get_parts(frames[index]);
+    parts[index] = {{{const_cast<OffloadHeader*>(offload), sizeof *offload},
+                     {const_cast<std::byte*>(bytes.data()), bytes.size()}}};
+    messages[index] = {{nullptr, 0, parts[index].data(), parts[index].size(), nullptr, 0, 0}, 0};
+  }
+  return ::sendmmsg(socket.get(), messages.data(), frames.size(), 0);
+}
+
 class SocketQueue final : public FrameQueue {
  public:
   /// Adds its own to `output_sockets`, which are those of all queues with this output device.
@@ -70,7 +84,8 @@ class SocketQueue final : public FrameQueue {
       : offloads_(offloads),
         output_sockets_(output_sockets),
         backlog_(buffer_bytes),
-        output_socket_(open_output_socket(output_device)) {
+        output_socket_(open_output_socket(output_device)),
+        reply_socket_(open_output_socket(input_device)) {
     output_sockets.push_back(output_socket_.get());
     const std::size_t mtu = std::min(input_device.get_mtu(), output_device.get_mtu());
     const bool is_veth = input_device.read_description().kind == "veth";
@@ -126,6 +141,18 @@ class SocketQueue final : public FrameQueue {
   }
 
   void free_frame(FrameBuffer* buffer) override { delete static_cast<SocketFrame*>(buffer); }
+
+  Frame get_frame(FrameBuffer* buffer) const override {
+    const auto& frame = *static_cast<SocketFrame*>(buffer);
+    return {buffer, frame.bytes, get_memory_size(frame), frame.offload.flags != 0};
+  }
+
+  void transmit_replies(std::span<const ReplyFrame> replies) override {
+    static constexpr OffloadHeader kNoOffload;
+    send_messages(reply_socket_, replies, [](const ReplyFrame& reply) {
+      return std::pair(&kNoOffload, reply.get_bytes());
+    });
+  }
 
   bool has_backlog() const override { return !backlog_.is_empty(); }
 
@@ -184,14 +211,10 @@ class SocketQueue final : public FrameQueue {
 
   /// Returns the result of sendmmsg().
   int send_frames(std::span<FrameBuffer*> buffers) {
-    std::array<std::array<iovec, 2>, kMaxTransmitCount> parts;
-    std::array<mmsghdr, kMaxTransmitCount> messages;
-    for (std::size_t index = 0; index < buffers.size(); ++index) {
-      auto& [offload, bytes] = *static_cast<SocketFrame*>(buffers[index]);
-      parts[index] = {{{&offload, sizeof offload}, {bytes.data(), bytes.size()}}};
-      messages[index] = {{nullptr, 0, parts[index].data(), parts[index].size(), nullptr, 0, 0}, 0};
-    }
-    return ::sendmmsg(output_socket_.get(), messages.data(), buffers.size(), 0);
+    return send_messages(output_socket_, buffers, [](FrameBuffer* buffer) {
+      const auto& frame = *static_cast<SocketFrame*>(buffer);
+      return std::pair(&frame.offload, ByteSpan(frame.bytes));
+    });
   }
 
   void free_frames(Fifo<FrameBuffer*>& buffers, std::size_t count) {
@@ -209,6 +232,7 @@ class SocketQueue final : public FrameQueue {
   std::deque<ReceivedFrame> received_frames_;
   std::vector<InputSocket> input_sockets_;
   FileDescriptor output_socket_;
+  FileDescriptor reply_socket_;
 };
 
 /// Queue i has its own thread, and receives on device i % 2.

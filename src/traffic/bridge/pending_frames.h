@@ -65,6 +65,11 @@ class PendingFrames {
     return id;
   }
 
+  /// Returns null if the frame `id`, which has no outcome, has been evicted.
+  const PendingFrame* find_frame(FrameId id) const {
+    return nodes_[id].is_discarded ? nullptr : &nodes_[id].frame;
+  }
+
   /// Moves the frame `id`, which was added with kNoFlow and has no outcome, to the end of a flow.
   void join_flow(FrameId id, DirectionHash hash);
 

@@ -1,34 +1,21 @@
 // Forwards packets between TUN devices in a new network namespace, under the same policies.
 // FLOWRING_POLICY_SEED_COUNT sets the number of policies.
 
-#include <fcntl.h>
 #include <gtest/gtest.h>
-#include <linux/if_tun.h>
-#include <net/if.h>
-#include <sched.h>
-#include <sys/ioctl.h>
 
-#include <cstdio>
 #include <future>
 #include <map>
 
 #include "policy/policy_source.h"
+#include "unit/policy/kernel_router.h"
 #include "unit/policy/random_script.h"
 
 namespace flowring::policy {
 namespace {
 
-using Bytes = std::vector<std::uint8_t>;
-
 constexpr std::uint8_t kUntrackedHopLimit = 99;
 constexpr std::string_view kTrackingRules = R"(table inet tracking { chain raw {
   type filter hook prerouting priority raw; ip ttl 99 notrack; ip6 hoplimit 99 notrack; }; })";
-
-bool run_program(const std::string& command, std::string_view input = {}) {
-  std::FILE* const pipe = popen(command.c_str(), "w");  // NOLINT(cert-env33-c)
-  const bool is_written = input.empty() || std::fwrite(input.data(), input.size(), 1, pipe) == 1;
-  return pclose(pipe) == 0 && is_written;
-}
 
 /// A TCP packet without flags is invalid.
 template <typename Address>
@@ -57,56 +44,14 @@ Bytes build_packet(const PolicyQuery<Address>& query) {
   return packet;
 }
 
-/// Configures the calling thread's network namespace.
-class KernelRouter {
- public:
-  KernelRouter() {
-    std::string script = R"(cd /proc/sys/net
-      for name in ipv4/ip_forward ipv6/conf/all/forwarding; do echo 1 > $name; done
-      for name in ipv4/conf/all/rp_filter ipv4/conf/default/rp_filter; do echo 0 > $name; done
-      nft 'table t { chain c { ct state new; }; }'
-      echo 0 > netfilter/nf_conntrack_checksum
-    )";
-    for (std::size_t index = 0; index < kDeviceNames.size(); ++index) {
-      const Device device = make_device(kDeviceNames[index], 0);
-      ifreq request{};
-      std::ranges::copy(device.name, request.ifr_name);
-      request.ifr_flags = IFF_TUN | IFF_NO_PI;
-      descriptors_[device.name] = open("/dev/net/tun", O_RDWR | O_NONBLOCK | O_CLOEXEC);
-      EXPECT_EQ(ioctl(descriptors_[device.name], TUNSETIFF, &request), 0);
-      script += fmt::format(
-          "ip link set {0} up group {1}\nip route add 10.0.0.{2}/28 dev {0}\n"
-          "ip route add fd00::{2:x}/124 dev {0}\ntc qdisc replace dev {0} root noqueue\n",
-          kDeviceNames[index], index % 3, 16 * index);
-    }
-    EXPECT_TRUE(run_program("sh -e", script));
-  }
-
-  ~KernelRouter() {
-    for (const auto& [name, descriptor] : descriptors_) {
-      close(descriptor);
-    }
-  }
-
-  /// The kernel forwards a packet within the call that writes it.
-  template <typename Address>
-  bool forwards_packet(const PolicyQuery<Address>& query) {
-    const Bytes packet = build_packet(query);
-    EXPECT_GT(write(descriptors_[query.device_path->input.name], packet.data(), packet.size()), 0);
-    Bytes received(2048);
-    for (ssize_t size = 0; size >= 0;) {
-      size = read(descriptors_[query.device_path->output.name], received.data(), received.size());
-      if (size == std::ssize(packet) &&
-          std::equal(packet.begin() + 12, packet.end(), &received[12])) {
-        return true;
-      }
-    }
-    return false;
-  }
-
- private:
-  std::map<decltype(Device::name), int> descriptors_;
-};
+template <typename Address>
+bool forwards_packet(KernelRouter& router, const PolicyQuery<Address>& query) {
+  const Bytes packet = build_packet(query);
+  return std::ranges::any_of(
+      router.exchange_packets(*query.device_path, packet), [&](const Bytes& received) {
+        return std::ranges::equal(std::span(packet).subspan(12), std::span(received).subspan(12));
+      });
+}
 
 /// Token buckets that gain no token.
 struct BurstCounter final : StatementHandler {
@@ -133,7 +78,7 @@ int compare_packets(const Policy& policy, int packet_count, RandomScript& genera
       query.state = TrackingState::kNew;
     }
     const PolicyMatch match = policy.evaluate(query, &counter);
-    EXPECT_EQ(match.is_accepted, router.forwards_packet(query))
+    EXPECT_EQ(match.is_accepted, forwards_packet(router, query))
         << fmt::format("packet={:02x} path={} rule_index={}", fmt::join(build_packet(query), ""),
                        query.device_path - generator.get_paths().data(), match.rule_index);
     accepted_count += match.is_accepted ? 1 : 0;
@@ -142,8 +87,7 @@ int compare_packets(const Policy& policy, int packet_count, RandomScript& genera
 }
 
 void compare_random_policies() {
-  if (unshare(CLONE_NEWNET) != 0 || access("/dev/net/tun", W_OK) != 0 ||
-      !run_program("nft list ruleset")) {
+  if (!enter_network_namespace()) {
     GTEST_SKIP() << "requires root, /dev/net/tun and nft";
   }
   constexpr int kPacketCount = 500;

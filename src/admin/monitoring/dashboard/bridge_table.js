@@ -3,7 +3,7 @@
 import { createHtml, formatCount, formatPercent, getElement } from "./elements.js";
 import { sumValues } from "./rates.js";
 
-const isDropped = (outcome) => outcome === "dropped" || outcome === "not_ip";
+const isDropped = (outcome) => ["dropped", "rejected", "not_ip"].includes(outcome);
 
 let previousBridges = new Map();
 

@@ -1,6 +1,7 @@
 #include <net/if.h>
 #include <rte_ethdev.h>
 
+#include <cstring>
 #include <deque>
 #include <stdexcept>
 #include <thread>
@@ -35,12 +36,8 @@ class alignas(64) DpdkQueue final : public FrameQueue {
         rte_pktmbuf_free(buffer);
         continue;
       }
-      const auto* bytes = rte_pktmbuf_mtod(buffer, const std::byte*);
-      prefetch_line(bytes);
-      frames[frame_count++] = {reinterpret_cast<FrameBuffer*>(buffer),
-                               {bytes, buffer->data_len},
-                               pool_.elt_size,
-                               dpdk::is_checksum_verified(*buffer)};
+      prefetch_line(rte_pktmbuf_mtod(buffer, const std::byte*));
+      frames[frame_count++] = get_frame(reinterpret_cast<FrameBuffer*>(buffer));
     }
     return frame_count;
   }
@@ -67,6 +64,32 @@ class alignas(64) DpdkQueue final : public FrameQueue {
     rte_pktmbuf_free(reinterpret_cast<rte_mbuf*>(buffer));
   }
 
+  Frame get_frame(FrameBuffer* frame_buffer) const override {
+    const auto* buffer = reinterpret_cast<const rte_mbuf*>(frame_buffer);
+    return {frame_buffer,
+            {rte_pktmbuf_mtod(buffer, const std::byte*), buffer->data_len},
+            pool_.elt_size,
+            dpdk::is_checksum_verified(*buffer)};
+  }
+
+  // This thread also has the opposite direction's queue, which transmits on the same one.
+  void transmit_replies(std::span<const ReplyFrame> replies) override {
+    std::array<rte_mbuf*, kBurstSize> buffers;
+    std::size_t count = 0;
+    for (const ReplyFrame& reply : replies) {
+      rte_mbuf* const buffer = rte_pktmbuf_alloc(&pool_);
+      if (char* const bytes =
+              buffer != nullptr ? rte_pktmbuf_append(buffer, reply.size) : nullptr) {
+        std::memcpy(bytes, reply.bytes.data(), reply.size);
+        buffers[count++] = buffer;
+      } else {
+        rte_pktmbuf_free(buffer);
+      }
+    }
+    const std::size_t sent_count = rte_eth_tx_burst(input_port_, queue_id_, buffers.data(), count);
+    rte_pktmbuf_free_bulk(buffers.data() + sent_count, count - sent_count);
+  }
+
   void wait_for_frames(std::chrono::milliseconds /*timeout*/) override {
     std::this_thread::sleep_for(kQueuePollInterval);
   }
@@ -84,7 +107,7 @@ class alignas(64) DpdkQueue final : public FrameQueue {
   std::uint16_t input_port_;
   std::uint16_t output_port_;
   std::uint16_t queue_id_;
-  const rte_mempool& pool_;
+  rte_mempool& pool_;
   TransmitBacklog backlog_;
 };
 
