@@ -2,7 +2,6 @@
 
 #include "base/fifo.h"
 #include "interface/interface_card.h"
-#include "policy/policy.h"
 
 namespace flowring {
 namespace {
@@ -90,7 +89,7 @@ InProcessCluster::InProcessCluster(const InProcessConfig& config) : config_(conf
   controller.member = add_member(MemberRole::kController);
   controller.initial_service_card_count = config.service_card_count;
   controller.partition_count = config.partition_count;
-  controller.initial_policy_text = get_example_policy_text();
+  controller.initial_policy_text = config.policy_text;
   controller.initial_settings.unconfirmed_quota_percent = 100;
   Controller::Listener& listener = *this;
   controller_ = &start_node<Controller>(controller, *nodes_.back(), listener);

@@ -6,6 +6,7 @@
 
 #include "client/client_core.h"
 #include "controller/controller.h"
+#include "policy/policy.h"
 #include "service/service_card.h"
 #include "simulation/runtime/store.h"
 
@@ -18,6 +19,7 @@ struct InProcessConfig {
   std::uint64_t record_limit = 4'000'000;
   /// Otherwise tables come from the heap, and no other thread runs.
   bool uses_arena = true;
+  std::string policy_text{get_example_policy_text()};
   Duration cycle_period = std::chrono::microseconds(90);
 };
 

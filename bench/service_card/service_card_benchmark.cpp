@@ -6,6 +6,7 @@
 #include <fmt/core.h>
 #include <CLI/CLI.hpp>
 
+#include "base/text_file.h"
 #include "in_process_cluster.h"
 #include "traffic/generator/worker.h"
 
@@ -126,6 +127,9 @@ int run_benchmark(int argument_count, char** arguments) {
   app.add_option("--interface-cards", config.interface_card_count);
   app.add_option("--partitions", config.partition_count, "A power of two");
   app.add_option("--record-limit", config.record_limit, "Of each service card");
+  app.add_option_function<std::string>(
+      "--policy", [&](const std::string& path) { config.policy_text = read_text_file(path); },
+      "A file that accepts the generator's traffic");
   app.add_flag("!--no-arena", config.uses_arena, "For callgrind: start no threads");
   CLI11_PARSE(app, argument_count, arguments);
 

@@ -120,7 +120,9 @@ void to_json(json& output, const Health& health) {
   output = {{"state", to_string(health.state)},
             {"problems", health.problems},
             {"refused_sources", health.refused_sources},
-            {"refused_destinations", health.refused_destinations}};
+            {"refused_destinations", health.refused_destinations},
+            {"limited_subscriber_count", health.limited_subscriber_count},
+            {"limited_subscribers", health.limited_subscribers}};
 }
 
 void to_json(json& output, const ClusterStatus& status) {

@@ -69,18 +69,25 @@ void print_bridges(const std::vector<bridge::BridgeReport>& reports) {
   print_table(rows);
 }
 
+void print_address_rates(std::string_view title, const json& rates) {
+  std::vector<std::string> items;
+  for (const json& rate : rates) {
+    items.push_back(fmt::format("{} ({}/s)", format_field(rate, "address"),
+                                format_field(rate, "packets_per_second")));
+  }
+  if (!items.empty()) fmt::print("  {}: {}\n", title, fmt::join(items, ", "));
+}
+
 void print_health(const json& health) {
   fmt::print("health: {}\n", format_field(health, "state"));
   for (const json& problem : health.at("problems")) {
     fmt::print("  {}: {}\n", format_field(problem, "severity"), format_field(problem, "message"));
   }
-  for (const std::string direction : {"sources", "destinations"}) {
-    std::vector<std::string> items;
-    for (const json& rate : health.at("refused_" + direction)) {
-      items.push_back(fmt::format("{} ({}/s)", format_field(rate, "address"),
-                                  format_field(rate, "packets_per_second")));
-    }
-    if (!items.empty()) fmt::print("  most refused {}: {}\n", direction, fmt::join(items, ", "));
+  print_address_rates("most refused sources", health.at("refused_sources"));
+  print_address_rates("most refused destinations", health.at("refused_destinations"));
+  if (const int count = health.value("limited_subscriber_count", 0); count != 0) {
+    fmt::print("limited subscribers: {}\n", count);
+    print_address_rates("most limited", health.at("limited_subscribers"));
   }
 }
 

@@ -92,6 +92,7 @@ proto::CardStatistics encode_statistics(const CardStatistics& statistics) {
   *message.mutable_verdict_counts() = encode_verdict_counts(statistics.verdict_counts);
   *message.mutable_refused_sources() = encode_named_counts(statistics.refused_sources);
   *message.mutable_refused_destinations() = encode_named_counts(statistics.refused_destinations);
+  *message.mutable_limited_subscribers() = encode_named_counts(statistics.limited_subscribers);
   const DurationHistogram& latency = statistics.latency;
   message.mutable_latency_bucket_counts()->Add(latency.bucket_counts.begin(),
                                                latency.bucket_counts.end());
@@ -133,6 +134,7 @@ CardStatistics decode_statistics(const proto::CardStatistics& message) {
   statistics.recent_verdict_counts = decode_verdict_counts(message.recent_verdict_counts());
   statistics.refused_sources = decode_named_counts(message.refused_sources());
   statistics.refused_destinations = decode_named_counts(message.refused_destinations());
+  statistics.limited_subscribers = decode_named_counts(message.limited_subscribers());
   if (message.latency_bucket_counts_size() == DurationHistogram::kBucketCount) {
     std::copy_n(message.latency_bucket_counts().begin(), DurationHistogram::kBucketCount,
                 statistics.latency.bucket_counts.begin());

@@ -116,6 +116,8 @@ struct CardStatistics {
   /// The heaviest addresses of the packets that a service card refuses, estimated from a sample.
   AddressRates refused_sources;
   AddressRates refused_destinations;
+  /// The packets over a limit of the policy, for some of the keys, each followed by its set's name.
+  AddressRates limited_subscribers;
   /// The verdict latency of an interface card, or the replication lag of a service card.
   DurationHistogram latency;
   /// By rule index of the active policy. RuleHitEncoder sends them, not encode_statistics().

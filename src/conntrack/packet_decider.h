@@ -71,7 +71,7 @@ template <typename Address>
 class PacketDecider {
  public:
   PacketDecider(const Request<Address>& request, const TrackerRules& rules, std::uint32_t now_ms,
-                DevicePathId path_id, Decision& decision)
+                DevicePathId path_id, Decision& decision, StatementHandler* handler)
       : key_(request.key),
         event_{request.get_kind(), request.is_reversed(), request.is_resent(), request.sequence,
                request.extension},
@@ -79,7 +79,8 @@ class PacketDecider {
         rules_(rules),
         now_ms_(now_ms),
         path_id_(path_id),
-        decision_(decision) {}
+        decision_(decision),
+        handler_(handler) {}
 
   void decide_packet(const RecordValue* existing) {
     if (is_flow_packet<Address>(event_.kind, key_.protocol)) [[likely]] {
@@ -187,7 +188,7 @@ class PacketDecider {
     }
   }
 
-  PolicyMatch find_rule(TrackingState state) const {
+  PolicyMatch find_rule(TrackingState state, StatementHandler* handler = nullptr) const {
     if (state == TrackingState::kEstablished && !rules_.policy->filters_established()) {
       return {true, *rules_.policy->get_established_rule_index()};
     }
@@ -195,14 +196,15 @@ class PacketDecider {
     if (state == TrackingState::kInvalid && rules_.policy->get_invalid_match()) {
       return *rules_.policy->get_invalid_match();
     }
-    return rules_.policy->evaluate(make_query(key_, event_.is_reversed,
-                                              rules_.get_device_path(path_id_), state, event_.kind,
-                                              is_authenticated_));
+    return rules_.policy->evaluate(
+        make_query(key_, event_.is_reversed, rules_.get_device_path(path_id_), state, event_.kind,
+                   is_authenticated_),
+        handler);
   }
 
   /// Sets the verdict of the packet as one whose `ct state` is `state`. Returns true on accept.
   bool apply_policy(TrackingState state, Reason reason) {
-    const PolicyMatch match = find_rule(state);
+    const PolicyMatch match = find_rule(state, handler_);
     decision_.rule_index = match.rule_index;
     decision_.verdict =
         match.is_accepted
@@ -431,19 +433,21 @@ class PacketDecider {
   /// Of the packet.
   const DevicePathId path_id_;
   Decision& decision_;
+  StatementHandler* const handler_;
 };
 
 /// As decide_packet(), with an `existing` of nullptr. The usual packets skip the branches on their
 /// protocol and kind, which are unpredictable.
 template <typename Address>
 Decision decide_without_record(const Request<Address>& request, const TrackerRules& rules,
-                               std::uint32_t now_ms, DevicePathId path_id) {
+                               std::uint32_t now_ms, DevicePathId path_id,
+                               StatementHandler* handler = nullptr) {
   const bool is_tcp = request.key.protocol == ip_protocol::kTcp;
   const bool is_data = request.get_kind() == PacketKind::kData;
   const bool is_syn = is_tcp & (request.get_kind() == PacketKind::kTcpSyn);
   const bool is_datagram = (request.key.protocol == ip_protocol::kUdp) & is_data;
   Decision decision = {{}, kNoRule, kNotFoundVerdict, RecordChange::kNone};
-  PacketDecider<Address> decider(request, rules, now_ms, path_id, decision);
+  PacketDecider<Address> decider(request, rules, now_ms, path_id, decision, handler);
   if (static_cast<int>(is_syn) + static_cast<int>(is_datagram) != 0) {
     constexpr std::array kStates = {RecordState::kUnreplied, RecordState::kSynSent};
     if (decider.admit_connection(nullptr, kStates[static_cast<std::size_t>(is_syn)])) {
@@ -452,7 +456,7 @@ Decision decide_without_record(const Request<Address>& request, const TrackerRul
   } else if (is_tcp && is_data && !rules.is_pickup_enabled) {
     decider.reject_unknown_packet();
   } else {
-    decision = decide_packet(request, nullptr, rules, now_ms, {path_id, 0});
+    decision = decide_packet(request, nullptr, rules, now_ms, {path_id, 0}, handler);
   }
   return decision;
 }

@@ -42,14 +42,15 @@ PolicyQuery<Address> make_query(const FlowKey<Address>& key, bool is_reversed,
           .device_path = &path};
 }
 
-/// Evaluates a connection's first packet.
+/// Evaluates a connection's first packet. Without a `handler`, no limit denies it.
 template <typename Address>
 PolicyMatch find_opening_match(const Policy& policy, const FlowKey<Address>& key,
                                const RecordValue& value, DevicePathId path_id,
-                               const TrackerRules& rules) {
-  return policy.evaluate(make_query(key, value.is_opener_reversed(), rules.get_device_path(path_id),
-                                    TrackingState::kNew, PacketKind::kData,
-                                    value.is_authenticated()));
+                               const TrackerRules& rules, StatementHandler* handler = nullptr) {
+  return policy.evaluate(
+      make_query(key, value.is_opener_reversed(), rules.get_device_path(path_id),
+                 TrackingState::kNew, PacketKind::kData, value.is_authenticated()),
+      handler);
 }
 
 /// Returns true if the established rule decides the established packets of both directions,

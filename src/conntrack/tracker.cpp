@@ -28,10 +28,11 @@ template <typename Address>
 [[gnu::flatten, gnu::noinline]] Decision decide_packet(const Request<Address>& request,
                                                        const RecordValue* existing,
                                                        const TrackerRules& rules,
-                                                       std::uint32_t now_ms,
-                                                       DevicePathIds path_ids) {
+                                                       std::uint32_t now_ms, DevicePathIds path_ids,
+                                                       StatementHandler* handler) {
   Decision decision = {{}, kNoRule, kNotFoundVerdict, RecordChange::kNone, path_ids.record};
-  PacketDecider<Address>(request, rules, now_ms, path_ids.packet, decision).decide_packet(existing);
+  PacketDecider<Address>(request, rules, now_ms, path_ids.packet, decision, handler)
+      .decide_packet(existing);
   if (existing == nullptr || decision.change != RecordChange::kLocal) {
     mark_if_transient(request.key, decision.value);
   } else if (has_state_change(*existing, decision.value)) {
@@ -71,9 +72,9 @@ std::uint32_t find_admitting_rule(const Entry<Address>& entry, const TrackerRule
 template std::uint32_t find_admitting_rule(const Entry<Ipv4Address>&, const TrackerRules&);
 template std::uint32_t find_admitting_rule(const Entry<Ipv6Address>&, const TrackerRules&);
 template Decision decide_packet(const Ipv4Request&, const RecordValue*, const TrackerRules&,
-                                std::uint32_t, DevicePathIds);
+                                std::uint32_t, DevicePathIds, StatementHandler*);
 template Decision decide_packet(const Ipv6Request&, const RecordValue*, const TrackerRules&,
-                                std::uint32_t, DevicePathIds);
+                                std::uint32_t, DevicePathIds, StatementHandler*);
 template bool revalidate_policy(Entry<Ipv4Address>&, const TrackerRules&);
 template bool revalidate_policy(Entry<Ipv6Address>&, const TrackerRules&);
 

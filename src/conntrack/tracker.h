@@ -16,6 +16,7 @@
 namespace flowring {
 
 class Policy;
+class StatementHandler;
 class TimeoutHistory;
 
 struct TrackerRules {
@@ -86,11 +87,12 @@ struct Decision {
 
 /// Decides one packet. `existing` is the key's live record or nullptr; one that has expired or that
 /// the policy now denies counts as absent, and is deleted or replaced. `value` keeps the kDirtyFlag
-/// of `existing`. A kind that does not fit the protocol is invalid.
+/// of `existing`. A kind that does not fit the protocol is invalid. `handler` gets the limits
+/// and logs that the packet reaches. Without one, no limit denies it.
 template <typename Address>
 Decision decide_packet(const Request<Address>& request, const RecordValue* existing,
-                       const TrackerRules& rules, std::uint32_t now_ms,
-                       DevicePathIds path_ids = {});
+                       const TrackerRules& rules, std::uint32_t now_ms, DevicePathIds path_ids = {},
+                       StatementHandler* handler = nullptr);
 
 /// Returns true if a replica needs `after` for more than its idle time and acknowledgement numbers.
 bool has_state_change(const RecordValue& before, const RecordValue& after);

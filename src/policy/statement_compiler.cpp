@@ -11,7 +11,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr bool kEnforcesLimits = false;
 constexpr bool kDeliversLogs = false;
 
 constexpr std::pair<std::string_view, std::chrono::seconds> kPeriods[] = {
@@ -155,10 +154,6 @@ std::vector<CompiledStatement> StatementCompiler::compile_statements(const RuleD
       } else {
         statement.limit = compile_limit(declaration);
         statement.limit.id = allocate_id(rule_hash);
-      }
-      if (!kEnforcesLimits && !declaration.is_log() && !limits_only_logs(rule)) {
-        errors_.add_load_error(
-            make_message(declaration.keyword, "unsupported in a rule with a verdict"));
       }
       statements.push_back(std::move(statement));
     }

@@ -39,6 +39,8 @@ class ServiceCard::Implementation final : public MemberAgent::Listener {
         replies_(sink, state_),
         policy_(state_, agent_.get_chunk_cache(), store_, config.member.card_id,
                 config.uses_background_threads),
+        limiter_(config.member.node_id, config.hash_key, state_, store_, policy_.get_rules(),
+                 loopback_),
         copy_requester_(state_, store_, peers_, config.copy_window_entry_count) {}
 
   void handle_messages(std::span<const InboundMessage> messages, TimePoint now) {
@@ -99,6 +101,7 @@ class ServiceCard::Implementation final : public MemberAgent::Listener {
       admission_.update_capacity(state_.get_members(), state_.get_partition_count(),
                                  store_.get_table_context().get_entry_limit(), now);
     }
+    limiter_.handle_state_change(change);
   }
 
   TimePoint process_timeouts(TimePoint now) {
@@ -124,6 +127,7 @@ class ServiceCard::Implementation final : public MemberAgent::Listener {
     backlog_.fill_statistics(statistics);
     sampler_.fill_statistics(store_, statistics);
     executor_.get_refusal_sampler().fill_statistics(statistics);
+    limiter_.fill_statistics(statistics);
     if (!statistics.is_detailed) {
       return;
     }
@@ -247,7 +251,7 @@ class ServiceCard::Implementation final : public MemberAgent::Listener {
       case MessageType::kStreamData:
         return handle_stream_message(peer, reader, now);
       default:
-        return false;
+        return limiter_.handle_message(message, now);
     }
   }
 
@@ -294,10 +298,11 @@ class ServiceCard::Implementation final : public MemberAgent::Listener {
     const TimePoint protocol_deadline = process_protocol_timeouts(now);
     flush_output(now);  // Verdicts wait for these messages, so they precede the background work.
     const TimePoint background_deadline = scheduler_.run_tasks(
-        now, releaser_, promotion_sweeper_, copy_sender_, copy_requester_, sweeper_, resizer_,
-        inspection_server_.get_scanner(), policy_sweeper_, replica_validator_);
-    const TimePoint output_deadline =
-        std::min(flush_output(now), inspection_server_.serve_readers(now));
+        now, releaser_, promotion_sweeper_, limiter_.get_counter(), limiter_.get_rebuilder(),
+        copy_sender_, copy_requester_, sweeper_, resizer_, inspection_server_.get_scanner(),
+        policy_sweeper_, replica_validator_);
+    const TimePoint output_deadline = std::min(
+        {flush_output(now), inspection_server_.serve_readers(now), limiter_.process_timeouts(now)});
     return loopback_.has_messages()
                ? now
                : std::min({protocol_deadline, background_deadline, output_deadline});
@@ -342,14 +347,15 @@ class ServiceCard::Implementation final : public MemberAgent::Listener {
   AdmissionControl admission_;
   ReplyWriter replies_;
   ActivePolicy policy_;
+  Limiter limiter_;
   PeerTable peers_{loopback_, agent_};
   PeerMonitor peer_monitor_{agent_, peers_};
   Replicator replicator_{store_, peers_, policy_.get_rules()};
   OutputCommit output_commit_{store_, peers_, replicator_, replies_};
-  RequestExecutor executor_{state_,         store_,   peers_,  replicator_,
-                            output_commit_, replies_, policy_, admission_};
-  ShortPath short_path_{store_,   peers_,  replicator_, output_commit_,
-                        replies_, policy_, admission_,  executor_};
+  RequestExecutor executor_{state_,   store_,  peers_,     replicator_, output_commit_,
+                            replies_, policy_, admission_, limiter_};
+  ShortPath short_path_{store_,  peers_,     replicator_, output_commit_, replies_,
+                        policy_, admission_, limiter_,    executor_};
   FencedCards fenced_cards_{loopback_, state_};
   BatchProcessor batch_processor_{state_.get_settings(),
                                   store_,

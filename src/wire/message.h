@@ -47,6 +47,12 @@ enum class MessageType : std::uint8_t {
   kLeaseGrant = 49,
   kStreamData = 50,
 
+  // Between service cards (service/limits/limit_messages.h).
+  kLimitAlerts = 56,
+  kLimitPolls = 57,
+  kLimitReports = 58,
+  kLimitDirectives = 59,
+
   // Between a card and a reader of records (cluster/inspection_messages.h).
   kCardListRequest = 64,
   kCardList = 65,

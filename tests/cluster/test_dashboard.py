@@ -40,7 +40,7 @@ def make_large_sample(time_s):
         "rules": [], "bridges": [], "events": [],
         "health": {
             "state": "rebalancing", "problems": [], "refused_sources": [],
-            "refused_destinations": [],
+            "refused_destinations": [], "limited_subscriber_count": 0, "limited_subscribers": [],
         },
         "ring_owners": [1 + index % 960 for index in range(1024)],
         "ring_health": [int(index % 100 == 0) for index in range(1024)],

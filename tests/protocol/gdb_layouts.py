@@ -43,6 +43,7 @@ SELECTIONS = {
         "packet/request_columns.h": "kMaxRequestsPerMessage",
         "packet/stored_request.h": "request_format::.*",
         "policy/stored_set.h": "StoredSet::Type",
+        "service/limits/limit_messages.h": "Limit.*",
         "service/replication/peer_messages.h": ".*",
         "wire/client_messages.cpp": ".*",
         "wire/client_messages.h": "(?!ClusterView).*",

@@ -12,6 +12,7 @@
 #include "controller/admin/cluster_event.h"
 #include "packet/flow_hasher.h"
 #include "packet/request_columns.h"
+#include "service/limits/limit_messages.h"
 #include "service/replication/peer_messages.h"
 #include "transport/relay/relay_link.h"
 #include "transport/shared_memory/handshake.h"

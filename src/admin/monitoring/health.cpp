@@ -258,6 +258,15 @@ std::vector<AddressRate> find_heaviest_addresses(const ClusterStatus& status,
   return rates;
 }
 
+std::uint64_t count_limited_subscribers(const ClusterStatus& status) {
+  std::uint64_t count = 0;
+  for (const MemberStatus& card : status.service_cards) {
+    const auto found = card.statistics.gauges.find("limited_subscriber_count");
+    count += found != card.statistics.gauges.end() ? found->second : 0;
+  }
+  return count;
+}
+
 }  // namespace
 
 Health assess_health(const ClusterStatus& status, std::span<const bridge::BridgeReport> bridges) {
@@ -276,9 +285,12 @@ Health assess_health(const ClusterStatus& status, std::span<const bridge::Bridge
   std::ranges::stable_sort(problems, std::greater(), &HealthProblem::severity);
 
   const HealthState state_without_problems = status.is_rebalancing ? kRebalancing : kHealthy;
-  return {problems.empty() ? state_without_problems : problems.front().severity, problems,
+  return {problems.empty() ? state_without_problems : problems.front().severity,
+          problems,
           find_heaviest_addresses(status, &CardStatistics::refused_sources),
-          find_heaviest_addresses(status, &CardStatistics::refused_destinations)};
+          find_heaviest_addresses(status, &CardStatistics::refused_destinations),
+          count_limited_subscribers(status),
+          find_heaviest_addresses(status, &CardStatistics::limited_subscribers)};
 }
 
 }  // namespace flowring

@@ -44,6 +44,10 @@ struct Health {
   /// The heaviest first.
   std::vector<AddressRate> refused_sources;
   std::vector<AddressRate> refused_destinations;
+  /// Those at a limit of the policy, which is no problem of the cluster.
+  std::uint64_t limited_subscriber_count = 0;
+  /// Of those, the ones with the most packets over it. An `address` ends in the name of its set.
+  std::vector<AddressRate> limited_subscribers = {};
 };
 
 /// The only judgement of the cluster. `status`, the metrics, the alerts and the dashboard show it.

@@ -207,6 +207,8 @@ void add_health_metrics(const Health& health, MetricSet& metrics) {
     metrics.add_gauge("health_state", "1 for the state that `flowring status` shows.",
                       state == to_string(health.state), {{"state", std::string(state)}});
   }
+  metrics.add_gauge("limited_subscribers", "Addresses or prefixes at a limit of the policy.",
+                    health.limited_subscriber_count);
   std::map<Labels, int> problem_counts;
   for (const HealthProblem& problem : health.problems) {
     Labels labels = {{"kind", std::string(problem.kind)},

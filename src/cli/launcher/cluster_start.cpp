@@ -9,6 +9,7 @@
 #include "cli/launcher/etcd_start.h"
 #include "cli/launcher/start_summary.h"
 #include "daemon/start_record.h"
+#include "policy/policy_source.h"
 
 namespace flowring {
 namespace {
@@ -65,7 +66,8 @@ ControllerOptions make_store_options(const HostState& state) {
   return options;
 }
 
-ClusterPlan plan_cluster(const ClusterOptions& options, const HostState& previous_state) {
+ClusterPlan plan_cluster(const ClusterOptions& options, const HostState& previous_state,
+                         const std::optional<std::string>& policy_text) {
   ClusterPlan plan;
   plan.state.uses_etcd = should_use_etcd(options.store, previous_state);
   Machine machine = inspect_machine();
@@ -96,7 +98,9 @@ ClusterPlan plan_cluster(const ClusterOptions& options, const HostState& previou
   state.relay_datagram_rate = options.host.relay_datagram_rate;
   state.cpu_layout = plan_cpu_layout(machine, plan.counts, options.host.cpus);
   state.record_limit = compute_record_limit(plan.capacity, plan.total_service_card_count);
-  check_memory(machine, plan.counts, state.record_limit);
+  check_memory(
+      machine, plan.counts, state.record_limit,
+      policy_text ? check_policy(*policy_text).policy->get_limits() : std::vector<Limit>{});
   plan.timeouts =
       choose_timeouts(machine, count_cards_per_core(machine, state.cpu_layout, plan.counts), {});
   state.previously_used_etcd = previous_state.uses_etcd;
@@ -149,7 +153,9 @@ void start_control_plane(const ClusterDirectory& directory, const ClusterOptions
 void start_cluster(const ClusterDirectory& directory, ClusterOptions options) {
   const HostState previous_state = load_previous_state(directory);
   inherit_options(previous_state, options.host, options.store);
-  ClusterPlan plan = plan_cluster(options, previous_state);
+  ClusterPlan plan = plan_cluster(
+      options, previous_state,
+      options.policy_text ? options.policy_text : load_initial_values(directory).policy_text);
   HostState& state = plan.state;
   state.stopped_host = find_stopped_host(directory, state.address);
   FileDescriptor lock = claim_directory(directory);

@@ -76,9 +76,12 @@ std::uint64_t compute_record_limit(std::uint64_t capacity, std::uint32_t service
   return compute_unit_record_limit(capacity, service_card_count - 1);
 }
 
-void check_memory(const Machine& machine, CardCounts counts, std::uint64_t record_limit) {
+void check_memory(const Machine& machine, CardCounts counts, std::uint64_t record_limit,
+                  std::span<const Limit> limits) {
   const double record_count = static_cast<double>(record_limit) * counts.service;
-  const double required_bytes = compute_required_bytes(machine, counts, record_limit);
+  const double required_bytes =
+      compute_required_bytes(machine, counts, record_limit) +
+      counts.service * static_cast<double>(compute_limit_bytes(limits, record_limit));
   const auto available_bytes = static_cast<double>(machine.available_memory_bytes);
   if (required_bytes > available_bytes) {
     throw std::runtime_error(fmt::format(

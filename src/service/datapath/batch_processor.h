@@ -83,6 +83,7 @@ class BatchProcessor {
     };
 
     std::array<Miss, kGroupSize> misses;
+    std::array<PacketStatements, kGroupSize> statements;
   };
 
   // The stages, in order.

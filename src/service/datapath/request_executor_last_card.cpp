@@ -43,7 +43,7 @@ template <typename Address>
   if (decision.change != RecordChange::kNone) {
     slot.value = decision.value;
   }
-  policy_.count_rule_hits(decision.rule_index);
+  count_decision(staged, now);
   return decision.verdict;
 }
 

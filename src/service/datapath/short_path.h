@@ -45,13 +45,14 @@ class ShortPath {
  public:
   ShortPath(PartitionStore& store, const PeerTable& peers, Replicator& replicator,
             OutputCommit& output_commit, ReplyWriter& replies, ActivePolicy& policy,
-            AdmissionControl& admission, RequestExecutor& executor)
+            AdmissionControl& admission, Limiter& limiter, RequestExecutor& executor)
       : store_(store),
         replicator_(replicator),
         output_commit_(output_commit),
         replies_(replies),
         policy_(policy),
         admission_(store, peers, admission),
+        limiter_(limiter),
         executor_(executor) {}
 
   /// Call first whenever the rules, the time or the partitions may have changed.
@@ -74,25 +75,38 @@ class ShortPath {
 
   /// Returns the decision for apply_miss(). It needs no `lookup`, and changes nothing.
   template <typename Address>
-  Decision decide_miss(const Request<Address>& request, DevicePathId path_id, TimePoint now) const {
+  Decision decide_miss(const Request<Address>& request, DevicePathId path_id,
+                       PacketStatements& statements, TimePoint now) const {
     admission_.get_control().prefetch_counts(request);
-    return decide_without_record(request, policy_.get_rules(), to_tick_ms(now), path_id);
+    PacketStatements* const handler = limiter_.start_packet(statements);
+    Decision decision =
+        decide_without_record(request, policy_.get_rules(), to_tick_ms(now), path_id, handler);
+    if (handler != nullptr) {
+      limiter_.prefetch_state(statements);
+    }
+    return decision;
   }
 
   template <typename Address>
   std::optional<Verdict> apply_miss(const Lookup& lookup, const Request<Address>& request,
-                                    const Decision& decision, const RequestOrigin& origin,
-                                    TimePoint now) {
+                                    Decision& decision, PacketStatements& statements,
+                                    const RequestOrigin& origin, TimePoint now) {
     // An earlier request may have taken the slot.
     Slot& slot = TableView::continue_probe(lookup.slot, request.id);
     if (!slot.is_empty()) [[unlikely]] {
       return std::nullopt;
     }
+    while (limiter_.has_statements() &&
+           limiter_.find_exceeded_limit(statements, decision, origin, false, now))
+      [[unlikely]] {
+        decision = decide_packet(request, nullptr, policy_.get_rules(), to_tick_ms(now),
+                                 {origin.device_path_id, 0}, &statements);
+      }
     if (decision.change != RecordChange::kCreate) {
       if (executor_.may_outlast_grace_period(origin, now)) [[unlikely]] {
         return std::nullopt;
       }
-      policy_.count_rule_hits(decision.rule_index);
+      count_miss(decision, statements, origin, nullptr, now);
       return count_verdict(decision.verdict);
     }
     PartitionHeader& header = store_.get_header(store_.to_partition(request.id));
@@ -104,7 +118,7 @@ class ShortPath {
         refusal != kAdmitted) [[unlikely]] {
       return refuse_record(request, refusal, now);
     }
-    policy_.count_rule_hits(decision.rule_index);
+    count_miss(decision, statements, origin, &request.id, now);
     if (is_stream_payload(request)) [[unlikely]] {
       replicator_.record_order_dependent_write(store_.get_partition(header), now);
     }
@@ -178,6 +192,14 @@ class ShortPath {
     return verdict;
   }
 
+  void count_miss(const Decision& decision, const PacketStatements& statements,
+                  const RequestOrigin& origin, const FlowId* created_id, TimePoint now) {
+    policy_.count_rule_hits(decision.rule_index);
+    if (limiter_.has_statements()) {
+      limiter_.commit_packet(statements, origin, false, created_id, now);
+    }
+  }
+
   /// `refusal` is the result of RecordAdmission::check_creation().
   template <typename Address>
   [[gnu::noinline]] std::optional<Verdict> refuse_record(const Request<Address>& request,
@@ -216,11 +238,13 @@ class ShortPath {
     restore_request(store_, lookup, *lookup.slot, request);
     const DevicePathIds path_ids{path_id,
                                  store_.get_device_path_id(header, lookup.is_ipv6, *lookup.slot)};
-    Decision decision = decide_packet(request, &value, rules, to_tick_ms(now), path_ids);
+    PacketStatements* const statements = limiter_.start_packet(hit_statements_);
+    Decision decision =
+        decide_packet(request, &value, rules, to_tick_ms(now), path_ids, statements);
     log_ignored_reset(request, decision);
     const RecordUpdate update = describe_update(request, value, decision);
-    if (update.change == RecordChange::kNone || decision.device_path_id != path_ids.record)
-        [[unlikely]] {
+    if (update.change == RecordChange::kNone || decision.device_path_id != path_ids.record ||
+        (statements != nullptr && !statements->is_empty())) [[unlikely]] {
       return std::nullopt;
     }
     admission_.get_control().record_transition(request, value, decision.value, now);
@@ -255,9 +279,11 @@ class ShortPath {
   ReplyWriter& replies_;
   ActivePolicy& policy_;
   const RecordAdmission admission_;
+  Limiter& limiter_;
   RequestExecutor& executor_;
 
   WriteFlags write_flags_;
+  PacketStatements hit_statements_;
   /// By to_limit_index(). A record that is idle for less has neither expired nor lost packets.
   std::array<std::uint32_t, 2> idle_limits_ms_{};
   TransitionCache transitions_;

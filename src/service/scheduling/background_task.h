@@ -39,6 +39,12 @@ inline constexpr CpuShare kScan{5, 20, 100};
 /// A policy sweep for which a load waits, and one for which nothing does.
 inline constexpr CpuShare kPolicyLoad{5, 5, 33};
 inline constexpr CpuShare kRevalidation{5, 2};
+/// Subscribers can exceed a `ct count` while they wait for these: the count of their connections,
+/// and the reading of a partition that the card has taken over.
+inline constexpr CpuShare kLimitCount{50, 30};
+inline constexpr CpuShare kLimitTakeover{50, 30, 100};
+/// The rebuild of the index of those connections, which must keep up with the new ones.
+inline constexpr CpuShare kLimitIndex{30, 20};
 
 }  // namespace cpu_shares
 

@@ -53,6 +53,18 @@ TEST(SizingTest, memory_check_requires_at_most_200_bytes_per_connection) {
   }
 }
 
+TEST(SizingTest, connection_limit_of_each_family_requires_57_more_bytes_per_connection) {
+  const std::vector<Limit> limits = {{.kind = Limit::Kind::kConnectionCount},
+                                     {.kind = Limit::Kind::kConnectionCount, .is_ipv6 = true}};
+  const auto check_host = [&](std::uint64_t bytes_per_connection) {
+    check_memory(
+        make_machine(32, bytes_per_connection * 150'000'000 * 48 / 47 + 48 * 62'000'000ULL),
+        {48, 0}, compute_record_limit(150'000'000, 48), limits);
+  };
+  EXPECT_NO_THROW(check_host(260));
+  EXPECT_THROW(check_host(240), std::runtime_error);
+}
+
 TEST(SizingTest, memory_check_covers_the_measured_cards) {
   // The largest card after a failover, with a change from IPv4 to IPv6.
   for (const auto& [card_count, capacity, card_bytes] :

@@ -101,7 +101,7 @@ void compare_random_policies() {
         generator.generate_text(seed % 10 == 1 ? 200 : 0, seed % 20 == 2 ? 21'800 : 0);
     SCOPED_TRACE(fmt::format("seed={}\n{:.10000}", seed, text));
     ASSERT_TRUE(run_program("nft -f -", fmt::format("{}{}\n", text, kTrackingRules)));
-    const auto policy = seed % 3 != 0 ? compile_policy(text) : check_policy(text).policy;
+    const auto policy = check_policy(text).policy;
     BurstCounter counter(*policy);
     accepted_count +=
         compare_packets<Ipv4Address>(*policy, kPacketCount, generator, router, counter);

@@ -78,7 +78,6 @@ TEST(ParserTest, invalid_rule_names_its_line_and_construct) {
       {"iifgroup 4294967295 accept", "4294967295"},
       {"tcp flags syn drop", "tcp flags"},
       {"ip6 nexthdr tcp accept", "ip6 nexthdr"},
-      {"tcp dport 22 limit rate 1/second accept", "limit"},
       {"udp dport 1 reject with tcp reset", "tcp"},
       {"jump other", "jump other"},
       {"goto c", "goto c"},

@@ -6,7 +6,7 @@ import { drawLoad, drawRing, drawTimeSeries, makeLogarithmicScale } from "./char
 import {
   createHtml, formatCount, formatInteger, formatPercent, formatSeconds, getElement,
 } from "./elements.js";
-import { showEvents, showHealthState, showProblems } from "./health.js";
+import { showEvents, showHealthState, showLimitedSubscribers, showProblems } from "./health.js";
 import { deriveRates, hasFailed, hasMissedPoll, isInService, sumValues } from "./rates.js";
 
 const HISTORY_SECONDS = 300;
@@ -152,6 +152,7 @@ function showSample(sample) {
   points.push({ ...cluster.point, time: sampleTime });
   document.querySelector("main").hidden = false;
   showProblems(cluster.health);
+  showLimitedSubscribers(cluster.health);
   showEvents(cluster.events);
   showSummary();
   showRebalance();

@@ -13,11 +13,11 @@ export function showHealthState(text, colorClass) {
   Object.assign(getElement("health"), { textContent: capitalizeText(text), className: colorClass });
 }
 
-function showAddresses(id, rates) {
+function showAddresses(id, rates, emptyText = "None has more than a few percent.") {
   const items = rates.map((rate) =>
     createHtml("span", {},
       createHtml("code", {}, rate.address), createHtml("small", {}, ` (${formatCount(rate.packets_per_second)}/s)`)));
-  updateChildren(getElement(id), items.length > 0 ? items : [new Text("None has more than a few percent.")]);
+  updateChildren(getElement(id), items.length > 0 ? items : [new Text(emptyText)]);
 }
 
 export function showProblems({ state, problems, refused_sources, refused_destinations }) {
@@ -27,6 +27,12 @@ export function showProblems({ state, problems, refused_sources, refused_destina
   getElement("refusals").hidden = refused_sources.length + refused_destinations.length === 0;
   showAddresses("refused-sources", refused_sources);
   showAddresses("refused-destinations", refused_destinations);
+}
+
+export function showLimitedSubscribers({ limited_subscriber_count, limited_subscribers }) {
+  getElement("limit-panel").hidden = !limited_subscriber_count;
+  getElement("limited-count").textContent = `${formatCount(limited_subscriber_count)} at a limit of the policy`;
+  showAddresses("limited-subscribers", limited_subscribers, "None is sending new connections.");
 }
 
 function createEventRow({ kind, unix_time_ms, message, outcome }) {

@@ -1,0 +1,196 @@
+#pragma once
+
+#include <deque>
+#include <vector>
+
+#include "conntrack/protocol_state.h"
+#include "conntrack/record_policy.h"
+#include "service/limits/connection_index.h"
+#include "service/limits/packet_statements.h"
+#include "service/limits/tracked_subscribers.h"
+#include "service/partition/partition_store.h"
+#include "service/scheduling/background_task.h"
+
+namespace flowring {
+
+/// As in Linux, `ct count` omits a TCP connection in TIME_WAIT or CLOSE.
+inline bool is_closed_for_count(const RecordValue& value) {
+  return value.state == RecordState::kTimeWait || value.state == RecordState::kClosed ||
+         is_aborted(value);
+}
+
+/// Returns false if the record cannot count before a packet opens another connection. After an
+/// unverified RST, the same connection may continue.
+inline bool may_count_again(const RecordValue& value) {
+  return value.is_live() && !is_aborted(value) &&
+         !(is_closed_for_count(value) && is_fully_closed(value));
+}
+
+/// A card's part of `ct count`. Not thread-safe.
+///
+/// A subscriber that is below the card's share of the limit on every card is below the limit, and
+/// its connections are only in the ConnectionIndex. Any other is tracked: the card has a list of
+/// its flows, and counts them by looking each one up, as a background task. So no close, expiry,
+/// move or policy change needs a hook, and no count is too high.
+class ConnectionCounter final : public BackgroundTask {
+ public:
+  ConnectionCounter(const PartitionStore& store, const TrackerRules& rules,
+                    const ActiveLimits& limits, LimitOutbox& outbox)
+      : store_(store), rules_(rules), limits_(limits), outbox_(outbox) {}
+
+  /// `share` is the fraction of the partitions that this card owns.
+  void configure(std::uint64_t record_limit, double share, std::size_t card_count);
+  /// Returns true if the policy has a count.
+  bool is_enabled() const { return max_reference_count_ != 0; }
+
+  void prefetch_counter(SubscriberId id) const { index_.prefetch_counter(id); }
+
+  bool is_exceeded(const ReachedLimit& reached, TimePoint now) {
+    Subscriber* subscriber = subscribers_.find_subscriber(reached.subscriber);
+    if (subscriber != nullptr && now >= subscriber->poll_deadline) [[unlikely]] {
+      subscriber->send_alert(outbox_, now);
+    }
+    return reached.limit->definition.count == 0 ||
+           (subscriber != nullptr && now < subscriber->limited_until);
+  }
+
+  /// May be repeated for a connection.
+  void add_connection(const ReachedLimit& reached, const FlowId& id, TimePoint now) {
+    Subscriber* subscriber = subscribers_.find_subscriber(reached.subscriber);
+    if (subscriber != nullptr) [[unlikely]] {
+      add_tracked_connection(*subscriber, *reached.limit, to_flow_reference(id), now);
+    } else if (append_to_index(reached.subscriber, to_flow_reference(id)) >=
+               std::min(get_default_threshold(*reached.limit), kMaxUntrackedCount)) [[unlikely]] {
+      if (subscriber = track_subscriber(reached.subscriber, *reached.limit, now);
+          subscriber != nullptr) {
+        queue_subscriber(*subscriber);
+      }
+    }
+  }
+  /// As add_connection(), for each count that the first packet of the live `entry` reaches.
+  template <typename Address>
+  void add_record(const Entry<Address>& entry, const FlowId& id, TimePoint now) {
+    for (const ReachedLimit& reached : find_reached_limits(entry)) {
+      if (reached.limit->is_count()) {
+        add_connection(reached, id, now);
+      }
+    }
+  }
+
+  void handle_poll(NodeId aggregator, const LimitPoll& poll, const ActiveLimit& limit,
+                   TimePoint now);
+  void handle_directive(const LimitDirective& directive, const ActiveLimit& limit, TimePoint now);
+  /// Returns the latest time for the next call.
+  TimePoint erase_expired(TimePoint now);
+
+  TaskDemand get_demand(TimePoint now) const override {
+    return {queue_.empty() ? TimePoint::max() : now, &cpu_shares::kLimitCount};
+  }
+  StepWork run_step(std::uint32_t entry_limit, TimePoint now) override;
+
+  ConnectionIndex& get_index() { return index_; }
+  /// The connections that were offered to the index so far, by which its rebuild is paced.
+  std::uint64_t get_appended_count() const { return appended_count_; }
+  std::size_t get_reference_count() const { return index_.get_entry_count() + listed_count_; }
+  std::size_t get_tracked_count() const { return subscribers_.get_count(); }
+  std::uint64_t get_overflow_count() const {
+    return subscribers_.get_overflow_count() + unindexed_count_;
+  }
+
+ private:
+  /// Below the range of the index's counters.
+  static constexpr double kMaxUntrackedCount = 16'384;
+
+  struct Poll {
+    NodeId aggregator = kNoNode;
+    std::uint32_t round = 0;
+    RingVersion ring_version = UINT32_MAX;
+  };
+
+  struct Subscriber : TrackedSubscriber {
+    /// The first `sorted_count` are sorted and distinct.
+    std::vector<FlowReference> references;
+    std::uint32_t sorted_count = 0;
+    /// The result of the last count, plus the connections that were added since it began.
+    std::uint32_t max_open_count = 0;
+    /// No count is due below this `max_open_count`, so that each has a bounded amortized cost.
+    std::uint32_t min_recount = 0;
+    /// That of the last report.
+    std::uint32_t reported_count = 0;
+    /// The policy under which references have kVerifiedFlag.
+    RingVersion policy_version = 0;
+    /// Until `allowance_end_time`, the threshold is this fraction of the limit, for each fraction
+    /// of the partitions. It thus follows a move.
+    float threshold_factor = 1;
+    TimePoint allowance_end_time = TimePoint::min();
+    /// The unanswered one, if any.
+    Poll poll;
+    bool is_queued = false;
+  };
+
+  /// The progress of the first subscriber of `queue_`.
+  struct Count {
+    Poll poll;
+    bool is_verification_valid = false;
+    std::size_t end_index = 0;
+    std::size_t next_index = 0;
+    /// The references before `next_index` that remain.
+    std::size_t kept_count = 0;
+    std::uint32_t open_count = 0;
+  };
+
+  enum class FlowStatus : std::uint8_t { kGone, kUncounted, kOpen };
+
+  /// With a threshold of 1, every subscriber would be tracked.
+  double get_default_threshold(const ActiveLimit& limit) const {
+    return std::max(static_cast<double>(limit.definition.count) * share_, 2.0);
+  }
+  double get_threshold(const Subscriber& subscriber, const ActiveLimit& limit, TimePoint now) const;
+
+  /// Returns 0 if the index is full.
+  std::uint16_t append_to_index(SubscriberId id, FlowReference reference) {
+    ++appended_count_;
+    if (get_reference_count() >= max_reference_count_) [[unlikely]] {
+      ++unindexed_count_;
+      return 0;
+    }
+    return index_.append_entry(id, reference);
+  }
+
+  template <typename Address>
+  std::span<const ReachedLimit> find_reached_limits(const Entry<Address>& entry) {
+    statements_.start_packet(limits_);
+    find_opening_match(*rules_.policy, entry.key, entry.value, entry.device_path_id, rules_,
+                       &statements_);
+    return statements_.get_reached_limits();
+  }
+
+  Subscriber* track_subscriber(SubscriberId id, const ActiveLimit& limit, TimePoint now);
+  void add_tracked_connection(Subscriber& subscriber, const ActiveLimit& limit,
+                              FlowReference reference, TimePoint now);
+  void queue_subscriber(Subscriber& subscriber);
+  void start_count(Subscriber& subscriber);
+  void continue_count(Subscriber& subscriber, const ActiveLimit& limit, std::size_t count,
+                      TimePoint now);
+  FlowStatus examine_flow(SubscriberId id, FlowReference& reference, bool is_ipv6, TimePoint now);
+  void finish_count(Subscriber& subscriber, const ActiveLimit& limit, TimePoint now);
+
+  const PartitionStore& store_;
+  const TrackerRules& rules_;
+  const ActiveLimits& limits_;
+  LimitOutbox& outbox_;
+  double share_ = 0;
+  std::size_t max_reference_count_ = 0;
+  ConnectionIndex index_;
+  TrackedSubscribers<Subscriber> subscribers_;
+  /// The references of all tracked subscribers.
+  std::size_t listed_count_ = 0;
+  std::uint64_t appended_count_ = 0;
+  std::uint64_t unindexed_count_ = 0;
+  std::deque<Subscriber*> queue_;
+  std::optional<Count> count_;
+  std::uint32_t min_open_timeout_ms_ = 0;
+  PacketStatements statements_;
+};
+
+}  // namespace flowring

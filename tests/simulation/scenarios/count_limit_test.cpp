@@ -1,0 +1,161 @@
+// `ct count` applies to a subscriber's connections on all cards together.
+
+#include "simulation/scenarios/limit_scenario.h"
+
+namespace flowring::simulation {
+namespace {
+
+using testing::AllOf;
+using testing::Ge;
+using testing::Le;
+
+class CountLimitTest : public LimitScenario {
+ protected:
+  void start_with_limit(const ClusterConfig& config, std::int64_t limit, std::uint64_t run = 0) {
+    start_cluster(config, make_rules(fmt::format("ct count over {}", limit)), run);
+  }
+
+  /// The limit, 10% and 200 ms of the subscriber's rate.
+  static double compute_max_count(std::int64_t limit, double rate) {
+    return 1.1 * static_cast<double>(limit) + 0.2 * rate;
+  }
+};
+
+TEST_F(CountLimitTest, excess_of_48_cards_is_bounded) {
+  start_cluster(make_config(48), "");
+  std::uint32_t subscriber = 0;
+  for (const int limit : {10, 100, 500, 2000}) {
+    load_rules(make_rules(fmt::format("ct count over {}", limit)));
+    for (const double rate : {100, 2000, 50'000}) {
+      ++subscriber;
+      const auto count = static_cast<std::uint32_t>(1.2 * limit + 0.3 * std::min(rate, 1e4));
+      client_->start_flows({.subscriber = subscriber, .is_ipv6 = subscriber % 2 == 0}, count, rate);
+      client_->wait_for_verdicts();
+      const CountSummary summary = check_count_history(client_->list_packets(subscriber), limit);
+      fmt::print("limit={} rate={} max_open_count={}\n", limit, rate, summary.max_open_count);
+      EXPECT_LE(summary.max_open_count, compute_max_count(limit, rate));
+      EXPECT_GT(summary.dropped_count, 0);
+    }
+  }
+}
+
+TEST_F(CountLimitTest, slow_subscriber_gets_exactly_its_limit) {
+  start_with_limit(make_config(4), 100);
+  EXPECT_EQ(open_flows({.subscriber = 1}, 120, 20), 100);
+  EXPECT_EQ(open_flows({.subscriber = 2}, 99, 10'000), 99);
+  EXPECT_EQ(sum_statistic("limited_subscriber_count"), 1);
+  EXPECT_EQ(sum_statistic("limited_packet_count"), 20);
+  environment_.run_for(60s);
+  EXPECT_EQ(open_flows({.subscriber = 1}, 5, 1), 0);
+}
+
+TEST_F(CountLimitTest, connection_counts_until_both_sides_have_closed) {
+  start_with_limit(make_config(4), 100);
+  open_flows({.subscriber = 1}, 100, 1000);
+  EXPECT_EQ(continue_flows(1, PacketKind::kTcpSynAck, true), 100);
+  EXPECT_EQ(continue_flows(1, PacketKind::kData, false), 100);
+  continue_flows(1, PacketKind::kTcpFin, false, 30);
+  environment_.run_for(300ms);
+  EXPECT_EQ(open_flows({.subscriber = 1}, 5, 20), 0);
+
+  continue_flows(1, PacketKind::kTcpFin, true, 30);
+  continue_flows(1, PacketKind::kData, false, 30);
+  environment_.run_for(300ms);
+  // These reuse closed records.
+  EXPECT_EQ(continue_flows(1, PacketKind::kTcpSyn, false, 10), 10);
+  EXPECT_EQ(open_flows({.subscriber = 1}, 30, 20), 20);
+}
+
+TEST_F(CountLimitTest, expired_flow_stops_counting_before_the_sweep_deletes_it) {
+  ClusterConfig config = make_config(4);
+  config.settings.timeouts.udp_unreplied_ms = 3000;
+  start_with_limit(config, 100);
+  const SubscriberPacket datagram{.subscriber = 1, .kind = PacketKind::kData, .is_udp = true};
+  EXPECT_EQ(open_flows(datagram, 100, 10'000), 100);
+  environment_.run_for(2900ms + config.settings.max_hold);
+  EXPECT_EQ(open_flows(datagram, 1, 1000), 0);
+  environment_.run_for(400ms);
+  EXPECT_EQ(open_flows(datagram, 99, 10'000), 99);
+}
+
+TEST_F(CountLimitTest, lower_limit_counts_and_keeps_the_saved_connections) {
+  start_cluster(make_config(4), "");
+  open_flows({.subscriber = 1}, 300, 10'000);
+  open_flows({.subscriber = 2}, 90, 10'000);
+  load_rules(make_rules("ct count over 100"));
+  environment_.run_for(50ms);
+  EXPECT_EQ(open_flows({.subscriber = 1}, 10, 10'000), 0);
+  EXPECT_EQ(open_flows({.subscriber = 2}, 20, 20), 10);
+  EXPECT_EQ(continue_flows(1, PacketKind::kTcpSyn, false), 300);
+  EXPECT_EQ(continue_flows(1, PacketKind::kTcpSynAck, true), 300);
+
+  load_rules(make_rules("ct count over 310"));
+  environment_.run_for(300ms);
+  EXPECT_EQ(open_flows({.subscriber = 1}, 20, 20), 10);
+}
+
+TEST_F(CountLimitTest, only_connections_that_reach_the_rule_count) {
+  start_cluster(make_config(4), "meta l4proto udp accept\n" + make_rules("ct count over 100"));
+  EXPECT_EQ(open_flows({.subscriber = 1, .kind = PacketKind::kData, .is_udp = true}, 300, 1e4),
+            300);
+  cluster_->add_member(MemberRole::kServiceCard);
+  wait_until_recovered();
+  EXPECT_EQ(open_flows({.subscriber = 1}, 110, 20), 100);
+}
+
+TEST_F(CountLimitTest, index_forgets_ended_connections_and_keeps_the_others) {
+  ClusterConfig config = make_config(3);
+  config.record_limits = {4000};
+  config.settings.timeouts.udp_unreplied_ms = 100;
+  config.settings.max_hold = 400ms;
+  start_with_limit(config, 100);
+  EXPECT_EQ(open_flows({.subscriber = 1}, 40, 1000), 40);
+  continue_flows(1, PacketKind::kTcpSynAck, true);
+  continue_flows(1, PacketKind::kData, false);
+  for (std::uint32_t subscriber = 2; subscriber < 20'000; ++subscriber) {
+    client_->submit_packet({subscriber, subscriber, PacketKind::kData, false, true});
+    environment_.run_for(2ms);
+  }
+  EXPECT_LT(sum_statistic("indexed_connection_count"), 10'000);
+  EXPECT_EQ(open_flows({.subscriber = 1}, 70, 20), 60);
+  EXPECT_EQ(sum_statistic("limit_overflow_count"), 0);
+}
+
+// Subscriber 1 stays at its limit, 2 just below it, and 3 crosses it in both directions.
+TEST_F(CountLimitTest, limits_hold_through_single_faults_and_changes) {
+  constexpr std::int64_t kLimit = 500;
+  constexpr double kRate = 300;
+  for (std::uint32_t run = 0; run < 4 * kFaultKindCount; ++run) {
+    SCOPED_TRACE(run);
+    start_with_limit(make_config(3 + run / kFaultKindCount), kLimit, run);
+    for (const std::uint32_t subscriber : {1, 2, 3}) {
+      open_flows({.subscriber = subscriber, .is_ipv6 = run % 4 == 0}, kLimit - 10, 10'000);
+    }
+    client_->start_flows({.subscriber = 1, .is_ipv6 = run % 4 == 0}, 3 * kRate, kRate);
+    client_->start_flows({.subscriber = 2, .is_ipv6 = run % 4 == 0}, 9, 5);
+    client_->start_flows({.subscriber = 3, .is_ipv6 = run % 4 == 0}, 3 * kRate, kRate);
+    environment_.schedule_event(environment_.random.draw_duration(0ms, 1s), [&] {
+      inject_fault(run % kFaultKindCount, make_rules("ct count over 500"));
+    });
+    std::vector packets = client_->list_packets(3);
+    for (std::size_t index = 0; index < 400; ++index) {
+      if (index % 200 == 0) {
+        environment_.run_for(environment_.random.draw_duration(100ms, 700ms));
+      }
+      client_->submit_packet(
+          {3, packets[index].flow, PacketKind::kTcpRstAck, true, false, packets[index].is_ipv6});
+    }
+    client_->wait_for_verdicts();
+    for (const std::uint32_t subscriber : {1, 2, 3}) {
+      const CountSummary summary = check_count_history(client_->list_packets(subscriber), kLimit);
+      fmt::print("run={} subscriber={} max_open_count={}\n", run, subscriber,
+                 summary.max_open_count);
+      EXPECT_THAT(summary.max_open_count,
+                  AllOf(Ge(kLimit - 1), Le(compute_max_count(kLimit, kRate))));
+    }
+    EXPECT_EQ(continue_flows(1, PacketKind::kTcpSynAck, true, kLimit), kLimit);
+  }
+}
+
+}  // namespace
+}  // namespace flowring::simulation
