@@ -24,7 +24,8 @@ constexpr int kStallDecayDivisor = 16;
 
 /// Lower is better.
 auto get_rank(const CardSession& session) {
-  return std::tuple(session.is_closing(), session.is_overdue(), session.get_status());
+  return std::tuple(session.is_closing(), session.is_overdue(), session.get_status(),
+                    session.is_retiring());
 }
 
 bool is_available(const ClusterView::Card& card) {
@@ -170,9 +171,10 @@ void CardDirectory::replace_view(const ClusterView& view, TimePoint now) {
     } else {
       sink_.add_peer(card.node_id, card.address);
     }
-    add_session(card.node_id).set_status(card.status);
+    CardSession& session = add_session(card.node_id);
+    session.set_status(card.status);
+    session.set_retiring(false);
   }
-  retiring_cards_.clear();
   for (auto& [node_id, session] : unlisted_sessions) {
     const auto card = std::ranges::find(view.cards, node_id, &ClusterView::Card::node_id);
     const bool has_failed = card != view.cards.end()
@@ -183,25 +185,24 @@ void CardDirectory::replace_view(const ClusterView& view, TimePoint now) {
       sink_.remove_peer(node_id);
     } else {
       session->set_status(ClusterView::CardStatus::kDraining);
+      session->set_retiring(true);
       sessions_[node_id] = std::move(session);
-      retiring_cards_.push_back(node_id);
     }
   }
 }
 
 /// Returns whether it has closed a session.
 bool CardDirectory::close_retired_sessions(TimePoint now) {
-  const auto close_if_finished = [&](NodeId node_id) {
-    const CardSession& session = *sessions_.at(node_id);
-    if (session.has_batches()) {
+  const auto close_if_finished = [&](const auto& item) {
+    const CardSession& session = *item.second;
+    if (!session.is_retiring() || session.has_batches()) {
       return false;
     }
     abandon_session(session, now);
-    sink_.remove_peer(node_id);
-    sessions_.erase(node_id);
+    sink_.remove_peer(item.first);
     return true;
   };
-  return std::erase_if(retiring_cards_, close_if_finished) != 0;
+  return boost::unordered::erase_if(sessions_, close_if_finished) != 0;
 }
 
 CardSession& CardDirectory::add_session(NodeId node_id) {

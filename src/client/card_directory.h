@@ -122,9 +122,6 @@ class CardDirectory {
   RingVersion view_version_ = 0;
   SessionFences fences_;
   boost::unordered_flat_map<NodeId, std::unique_ptr<CardSession>> sessions_;
-  /// The cards that have left `view_` without a failure. Their sessions last until they have no
-  /// batches.
-  std::vector<NodeId> retiring_cards_;
   /// One per available card, and at least one.
   std::vector<CardSession*> routes_{nullptr};
   std::uint32_t last_session_id_ = 0;

@@ -20,6 +20,10 @@ class CardSession final : public IngressSession {
   ClusterView::CardStatus get_status() const { return status_; }
   void set_status(ClusterView::CardStatus status) { status_ = status; }
 
+  /// The card has left the client's view, so the session lasts only until it has no batches.
+  bool is_retiring() const { return is_retiring_; }
+  void set_retiring(bool is_retiring) { is_retiring_ = is_retiring; }
+
   bool is_open() const { return state_.phase == Phase::kOpen; }
   bool has_exited() const { return state_.phase == Phase::kExited; }
   /// The card owes verdicts and has made no progress for a suspicion timeout and the allowance.
@@ -98,6 +102,7 @@ class CardSession final : public IngressSession {
   SessionFences& fences_;
   /// A discovered card is the last resort until a view lists it.
   ClusterView::CardStatus status_ = ClusterView::CardStatus::kSuspected;
+  bool is_retiring_ = false;
   State state_;
   PeerClock clock_;
   Duration stall_allowance_{};

@@ -294,6 +294,19 @@ TEST_F(ClientCoreTest, packets_of_a_removed_card_that_stays_silent_move_to_anoth
   EXPECT_THAT(sink.removed_peers, ElementsAre(kCardA));
 }
 
+// Seeds 401032234, 401036367 and 401111995.
+TEST_F(ClientCoreTest, removed_card_gets_no_new_packet_while_the_last_card_drains) {
+  submit_packet(0, 0, PacketKind::kFragmentRequest);
+  receive_packets(kCardA);
+  view.cards[0].status = Status::kDraining;
+  send_view(kCardB);
+  view.cards.erase(view.cards.begin());
+  view.cards[0].status = Status::kDraining;
+  send_view(kCardB);
+  submit_packet(1, 1);
+  EXPECT_THAT(receive_packets(kCardB), ElementsAre(IsAttempt(1, false)));
+}
+
 class LocalCardTest : public ClientCoreTest {
  protected:
   LocalCardTest() : ClientCoreTest("gateway") {}
