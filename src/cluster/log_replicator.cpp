@@ -22,6 +22,12 @@ Duration compute_fetch_delay(const ClusterState& state) {
   return std::max<Duration>(1ms, 30us * std::ssize(state.get_members()));
 }
 
+/// Returns true for a card that has joined at `first_version` or later.
+bool is_new_card(const Member& member, RingVersion first_version) {
+  return member.joined_version >= first_version && member.role != MemberRole::kController &&
+         member.state != MemberState::kDead;
+}
+
 class MissingChunkError : public std::exception {};
 
 }  // namespace
@@ -70,6 +76,9 @@ void LogReplicator::check_activation(const StoredSets& sets) {
 
 void LogReplicator::finish_change(const StateChange& change, TimePoint now) {
   snapshot_bytes_.reset();
+  if (state_.get_leader() != self_) {
+    first_unpublished_version_ = state_.get_version();
+  }
   if (const VersionedPolicy& policy = state_.get_active_policy();
       std::exchange(active_policy_version_, policy.version) != policy.version) {
     if (set_activation_version_ != 0) {
@@ -109,15 +118,11 @@ void LogReplicator::synchronize_peers() {
   }
 }
 
-bool LogReplicator::is_new_card(const Member& member) const {
-  return member.joined_version == state_.get_version() && member.role != MemberRole::kController &&
-         member.state != MemberState::kDead;
-}
-
 void LogReplicator::publish_last_entry(TimePoint now) {
   std::vector<const Member*> recipients;
   for (const Member& member : state_.get_members()) {
-    if (member.state != MemberState::kDead && member.node_id != self_ && !is_new_card(member)) {
+    if (member.state != MemberState::kDead && member.node_id != self_ &&
+        !is_new_card(member, state_.get_version())) {
       recipients.push_back(&member);
     }
   }
@@ -126,7 +131,7 @@ void LogReplicator::publish_last_entry(TimePoint now) {
   // An application may not be polling, so an embedded card is in no relay group.
   std::vector<NodeId> embedded_cards;
   for (const Member& member : state_.get_embedded_members()) {
-    if (is_new_card(member)) {
+    if (is_new_card(member, state_.get_version())) {
       responses_.erase(member.node_id);
       send_missing_entries(member.node_id, 0, now);
     } else {
@@ -137,6 +142,7 @@ void LogReplicator::publish_last_entry(TimePoint now) {
     channel_.send_message(embedded_cards, message);
   }
   send_first_snapshots(now);
+  first_unpublished_version_ = state_.get_version() + 1;
 }
 
 // The snapshots of a mass join would saturate the network of the leader's host.
@@ -153,7 +159,8 @@ NodeId LogReplicator::select_snapshot_source(const Member& card) const {
 void LogReplicator::send_first_snapshots(TimePoint now) {
   std::vector<const Member*> cards;
   for (const Member& member : state_.get_members()) {
-    if (is_new_card(member) && select_snapshot_source(member) == self_) {
+    if (is_new_card(member, first_unpublished_version_) &&
+        select_snapshot_source(member) == self_) {
       cards.push_back(&member);
       record_response(member.node_id, now);
     }

@@ -34,7 +34,8 @@ class LogReplicator {
   void apply_snapshot(std::string_view snapshot_bytes, TimePoint now);
 
   /// Sends the last entry to every live member. Those that joined with it get a snapshot instead,
-  /// which in a large cluster a card of their own host sends, if there is one.
+  /// which in a large cluster a card of their own host sends, if there is one. So do those that
+  /// joined with an earlier entry which may not have been published.
   void publish_last_entry(TimePoint now);
 
   /// Handles LogRequest and LogData, and ignores other messages.
@@ -71,7 +72,6 @@ class LogReplicator {
   void check_activation(const StoredSets& sets);
   void finish_change(const StateChange& change, TimePoint now);
   void synchronize_peers();
-  bool is_new_card(const Member& member) const;
   NodeId select_snapshot_source(const Member& card) const;
   void send_first_snapshots(TimePoint now);
   void handle_log_data(NodeId sender, proto::ControlMessage& message, TimePoint now);
@@ -96,6 +96,9 @@ class LogReplicator {
   RingVersion set_activation_version_ = 0;
   RingVersion active_policy_version_ = 0;
   ChunkCache* chunk_cache_ = nullptr;
+  /// No leader is known to have published the entries from this version on. One that has appended
+  /// an entry has published the one before.
+  RingVersion first_unpublished_version_ = 0;
   /// The sender and the LogData that waits for chunks.
   std::optional<std::pair<NodeId, proto::ControlMessage>> deferred_data_;
   boost::unordered_flat_set<NodeId> peers_;

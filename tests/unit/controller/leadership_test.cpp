@@ -62,6 +62,22 @@ TEST_F(LeadershipTest, card_that_fails_with_the_leader_is_repaired_within_max_ho
   expect_one_history();
 }
 
+// Seeds 401097075 and 401098194. Without the log, the card answers probes but none of its peers.
+TEST_F(LeadershipTest, new_leader_sends_the_snapshot_for_a_join_that_was_not_published) {
+  start_cluster(4, 2, 3);
+  network_.run_for(2s);
+  FakeController& old_leader = get_leader();
+  const RingVersion version = store_.get_last_version();
+  const FakeCard& card = start_card(5);
+  ASSERT_TRUE(network_.run_until([&] { return store_.get_last_version() > version; }, 1s));
+  ASSERT_EQ(old_leader.get_state().get_version(), version);
+  old_leader.crash_process(true);
+  ASSERT_TRUE(network_.run_until([&] { return get_leader().get_controller().is_leader(); }, 1s));
+  ASSERT_EQ(get_state().find_card(5)->joined_version, version + 1);
+  network_.run_for(4 * FakeNetwork::kLatency);
+  EXPECT_TRUE(card.get_agent().is_joined());
+}
+
 TEST_F(LeadershipTest, paused_leader_becomes_a_follower) {
   start_cluster(4, 2, 3);
   FakeController& old_leader = get_leader();
