@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "cluster/extended_lease.h"
+
 namespace flowring {
 namespace {
 
@@ -32,6 +34,15 @@ TEST(SettingsTest, omitted_sctp_timeouts_follow_a_longer_max_hold) {
 TEST(SettingsTest, obsolete_setting_is_accepted_and_ignored) {
   for (const char* name : {"fragment_record_timeout_ms", "fragment_timeout_ms"}) {
     EXPECT_EQ(apply_setting_values({}, {{name, "5000"}}), Settings{}) << name;
+  }
+}
+
+TEST(SettingsTest, extended_lease_lets_a_failover_end_within_max_hold) {
+  for (const char* timeout_ms : {"25", "500", "800", "979"}) {
+    const Settings settings =
+        apply_setting_values({}, {{"suspicion_timeout_ms", timeout_ms}, {"max_stall_ms", "4000"}});
+    EXPECT_LT(settings.suspicion_timeout + get_extended_lease_duration(settings), settings.max_hold)
+        << timeout_ms;
   }
 }
 
