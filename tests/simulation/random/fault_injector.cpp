@@ -23,6 +23,8 @@ void FaultInjector::start_single_faults() {
                         &FaultInjector::isolate_member, &FaultInjector::cut_link,
                         &FaultInjector::suspect_member, &FaultInjector::cut_host};
   enable_domain_faults();
+  has_single_faults_ = true;
+  cluster_.store.add_observer([this](const StateChange&) { detect_split_domain(); });
   schedule_faults(30ms, [this] {
     const ClusterState& state = cluster_.get_state();
     const auto members = cluster_.list_live_members();
@@ -36,6 +38,7 @@ void FaultInjector::start_single_faults() {
     if (!has_recovered) {
       last_degraded_time_ = environment_.get_time();
     } else if (environment_.get_time() - last_degraded_time_ > 100ms) {
+      failed_domain_nodes_.clear();
       (this->*random_.draw_element(enabled_injectors_))(draw_target());
       last_degraded_time_ = environment_.get_time();
     }

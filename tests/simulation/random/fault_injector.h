@@ -36,6 +36,7 @@ class FaultInjector {
   bool can_crash(const MemberProcess& target) const;
   bool can_survive_loss(const std::string& failure_domain) const;
   void enable_domain_faults();
+  void detect_split_domain();
 
   void crash_member(MemberProcess& target);
   void replace_member(MemberProcess& target);
@@ -68,6 +69,9 @@ class FaultInjector {
   TimePoint last_degraded_time_;
   /// Spaces the crashes, because a declared loss excuses any missing record.
   bool avoids_loss_ = false;
+  bool has_single_faults_ = false;
+  /// The members of the last failure of a domain that may still await their failover.
+  std::vector<NodeId> failed_domain_nodes_;
   bool is_stopped_ = false;
 };
 

@@ -84,18 +84,45 @@ bool FaultInjector::can_survive_loss(const std::string& failure_domain) const {
              card.get_failure_domain() != failure_domain;
     });
   };
+  // A rebalance that is in progress would move both copies of some partitions into such a domain.
+  double domain_weight = 0;
+  double total_weight = 0;
+  for (const Member& card : state.get_members()) {
+    if (card.role == MemberRole::kServiceCard && card.is_available()) {
+      total_weight += card.weight;
+      domain_weight += card.get_failure_domain() == failure_domain ? card.weight : 0;
+    }
+  }
   return count_unseparated_partitions(state, Separation::kOtherDomain) == 0 &&
+         !is_dominant_share(domain_weight / total_weight) &&
          count_survivors(MemberRole::kServiceCard) >= 2 &&
          count_survivors(MemberRole::kInterfaceCard) >= 1 &&
          state.find_member(state.get_leader())->get_failure_domain() != failure_domain;
+}
+
+/// If a host changes its domain before the failover, the log can show the failure of two domains.
+void FaultInjector::detect_split_domain() {
+  const ClusterState& state = cluster_.get_state();
+  std::set<std::string> side_names;
+  bool awaits_failover = false;
+  for (const NodeId node : failed_domain_nodes_) {
+    if (const Member* member = state.find_member(node)) {
+      side_names.insert(get_side_name(*member, *state.find_member(state.get_leader())));
+      awaits_failover |= member->is_reachable();
+    }
+  }
+  if (side_names.size() > 1 && awaits_failover && !active_faults_.empty()) {
+    environment_.count_probe("failed_domain_split");
+    simulation_.expectations.allows_unavailability = true;
+  }
 }
 
 /// Crashes or isolates every member in the failure domain of `target` at once.
 void FaultInjector::fail_domain(MemberProcess& target) {
   const ClusterState& state = cluster_.get_state();
   const Member* target_member = state.find_member(target.node_id);
-  if (target_member == nullptr || (!simulation_.expectations.allows_unavailability &&
-                                   !can_survive_loss(target_member->get_failure_domain()))) {
+  if (target_member == nullptr ||
+      (has_single_faults_ && !can_survive_loss(target_member->get_failure_domain()))) {
     return;
   }
   std::vector<MemberProcess*> processes = cluster_.list_live_members();
@@ -103,6 +130,9 @@ void FaultInjector::fail_domain(MemberProcess& target) {
     const Member* member = state.find_member(process->node_id);
     return member == nullptr || get_separation(*member, *target_member) == Separation::kOtherDomain;
   });
+  for (const MemberProcess* process : processes) {
+    failed_domain_nodes_.push_back(process->node_id);
+  }
   if (random_.draw_boolean(0.5) && can_crash(target)) {
     environment_.count_probe("domain_crash");
     for (MemberProcess* process : processes) {

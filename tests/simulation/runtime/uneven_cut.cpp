@@ -9,8 +9,15 @@ void start_uneven_cut(Cluster& cluster, const std::string& host_name, const Unev
   const auto draw_offset = [&random = environment.random](Duration skew) {
     return random.draw_element(std::array{Duration{}, skew, random.draw_duration({}, skew)});
   };
+  std::vector<std::string> peer_names;
   for (std::uint32_t port = 0; port < cluster.config.host_count; ++port) {
-    const std::string peer_name = cluster.make_address(port).host;
+    peer_names.push_back(cluster.make_address(port).host);
+  }
+  if (cluster.config.has_witness_host) {
+    peer_names.push_back(
+        cluster.make_address(kFirstControllerId + cluster.config.controller_count - 1).host);
+  }
+  for (const std::string& peer_name : peer_names) {
     if (peer_name == host_name) {
       continue;
     }
