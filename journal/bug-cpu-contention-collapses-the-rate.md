@@ -50,3 +50,6 @@ That is still a small part of the offered 2 M packets/s. The share of a CPU that
 **Cost.** If a card pauses while cards keep stalling, its packets move up to 250 ms later, and its replicas answer up to 105 ms later. The client adds a few instructions per tick, and an owner one comparison per grant. No packet has new work.
 
 **Tests.** `half_of_each_cpu_fails_no_packet_at_a_tenth_of_the_peak_rate` and `half_of_each_cpu_gives_a_quarter_of_the_peak_rate` pass.
+
+A quarter of `max_hold_ms` was still too long if `suspicion_timeout_ms` exceeds three quarters of it: 800 and 1,000 ms passed the check of the settings, although the timeout and the lease add up to 1,050 ms.
+The extension is now also at most half of what the timeout leaves. A stricter check was the alternative, but it would reject settings that a released version has stored.
