@@ -39,3 +39,9 @@ With these changes alone, all seven seeds pass on their commit.
 
 The last case is a limit of the detector, which the manual now states: reports of one pair of hosts do not show which of them has failed. It costs timeouts of re-sent control packets, and no record.
 To tell them apart, the leader would have to make both hosts probe a third before it suspects either. That delays every failover for a link by a round trip, and was not built.
+
+## A further seed: no controller took over
+
+Seed 511000098 of the next 20,000 had no leader for 20 s. All three controllers had restarted, and every card that answered was suspected. So the only unsuspected members on other hosts were the controllers' earlier processes
+and a crashed card, and each controller took its own host for isolated. A card's next process already agreed to a takeover in its place; now a controller's does too.
+`one_takes_over_although_only_suspected_cards_answer` fails without that.

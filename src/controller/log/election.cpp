@@ -81,11 +81,12 @@ void Election::handle_state_change(TimePoint now) {
 }
 
 bool Election::should_take_over(const std::set<NodeId>& stopped_cards, TimePoint now) {
-  std::set<CardId> joining_cards;
+  // A member's next process agrees for it. That of a controller shows that its host is reachable.
+  std::set<CardId> joining_ids;
+  bool has_joining_card = false;
   for (const PeerRecord* joiner : peers_.list_joiners(now)) {
-    if (joiner->join_request->role != MemberRole::kController) {
-      joining_cards.insert(joiner->join_request->card_id);
-    }
+    joining_ids.insert(joiner->join_request->card_id);
+    has_joining_card |= joiner->join_request->role != MemberRole::kController;
   }
   MemberTally tally(config_, state_, peers_);
   bool hears_card_with_log = false;
@@ -96,10 +97,10 @@ bool Election::should_take_over(const std::set<NodeId>& stopped_cards, TimePoint
                                      record.is_seeking_leader &&
                                      record.heartbeat_version >= leader_version_;
       hears_card_with_log |= is_seeking_leader && member.role != MemberRole::kController;
-      tally.add_member(member, is_seeking_leader || joining_cards.contains(member.card_id));
+      tally.add_member(member, is_seeking_leader || joining_ids.contains(member.card_id));
     }
   }
-  if (!tally.has_quorum() || (!tally.has_agreement() && joining_cards.empty())) {
+  if (!tally.has_quorum() || (!tally.has_agreement() && !has_joining_card)) {
     quorum_time_.reset();
     return false;
   }
