@@ -26,7 +26,7 @@ find_package(PkgConfig REQUIRED)
 # A module depends only on those before it.
 set(FLOWRING_MODULES
     base wire packet policy conntrack table ring cluster transport service steering interface store
-    controller client inspect traffic admin daemon cli)
+    controller client inspect export traffic admin daemon cli)
 foreach(module IN LISTS FLOWRING_MODULES)
   add_subdirectory(src/${module})
 endforeach()

@@ -54,10 +54,12 @@ test_packages=(
   iproute2
   iputils-ping
   libbenchmark-dev
+  libfixbuf-tools
   libgmock-dev
   libgtest-dev
   librapidcheck-dev
   netbase
+  nfdump
   nftables
   openssl
   prometheus
@@ -119,7 +121,7 @@ trap 'for unit in "${masked_units[@]}"; do
   run_as_root systemctl --quiet unmask "$unit"
   run_as_root systemctl --quiet disable "$unit"
 done' EXIT
-for package in etcd-server prometheus; do
+for package in etcd-server nfdump prometheus; do
   unit=${package%-server}.service
   if [[ " ${missing_packages[*]} " == *" $package "* && -d /run/systemd/system ]] &&
     ! systemctl cat "$unit" &>/dev/null; then

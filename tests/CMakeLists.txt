@@ -1,4 +1,5 @@
 find_package(GTest REQUIRED)
+find_package(nlohmann_json REQUIRED)
 find_package(rapidcheck REQUIRED)
 
 # tests/unit/<module>/ builds into <module>_test.
@@ -18,6 +19,8 @@ target_link_libraries(traffic_test PRIVATE flowring_service PkgConfig::DPDK)
 
 # support/request_decoder.h uses the decoder of the service cards.
 target_link_libraries(interface_test PRIVATE flowring_table)
+
+target_link_libraries(export_test PRIVATE nlohmann_json::nlohmann_json)
 
 # A mock plays an etcd with a slow disk.
 target_link_libraries(store_test PRIVATE PkgConfig::httplib)

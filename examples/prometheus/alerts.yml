@@ -144,6 +144,17 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "Bridge {{ $labels.bridge }} loses frames: {{ $labels.outcome }}."}
 
+      - alert: FlowringExporterBehind
+        expr: max by (job, exporter) (flowring_health_problem{kind="exporter_behind"})
+        for: 15s
+        labels: {severity: warning}
+        annotations: {summary: "Exporter {{ $labels.exporter }} has stopped or falls behind."}
+
+      - alert: FlowringFlowRecordsLost
+        expr: max by (job, exporter) (flowring_health_problem{kind="flow_records_lost"})
+        labels: {severity: critical}
+        annotations: {summary: "Connections are missing from the log of {{ $labels.exporter }}."}
+
       # Adjust these limits to the deployment.
       - alert: FlowringCardLagsLog
         expr: >

@@ -59,6 +59,10 @@ tests:
         values: _x11 1+0x20
       - series: flowring_health_problem{kind="bridge_losing_frames",bridge="edge",outcome="buffer_full"}
         values: _x11 1+0x20
+      - series: flowring_health_problem{kind="exporter_behind",exporter="archive"}
+        values: _x11 1+0x20
+      - series: flowring_health_problem{kind="flow_records_lost",exporter="default"}
+        values: _x11 1+0x20
     promql_expr_test:
       - {expr: ALERTS, eval_time: 10m}
     alert_rule_test:
@@ -148,6 +152,16 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical, bridge: edge}
             exp_annotations: {summary: "The kernel forwards the frames of bridge edge."}
+      - alertname: FlowringExporterBehind
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: {severity: warning, exporter: archive}
+            exp_annotations: {summary: "Exporter archive has stopped or falls behind."}
+      - alertname: FlowringFlowRecordsLost
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: {severity: critical, exporter: default}
+            exp_annotations: {summary: "Connections are missing from the log of default."}
       - alertname: FlowringBridgeLosingFrames
         eval_time: 25m
         exp_alerts:

@@ -7,6 +7,7 @@
 #include <nlohmann/json.hpp>
 
 #include "admin/capacity_routes.h"
+#include "admin/exporter_routes.h"
 #include "admin/http_error.h"
 #include "admin/monitoring/wait_reason.h"
 #include "admin/policy_routes.h"
@@ -351,6 +352,9 @@ void add_admin_routes(HttpRoutes& routes, AdminBackend& backend) {
   routes["GET /v1/capacity"] = make_handler(get_capacity);
   routes["POST /v1/capacity"] = make_handler(set_capacity);
   routes["POST /v1/capacity/check-addition"] = make_handler(check_card_addition);
+  routes["GET /v1/exporters"] = make_handler(list_exporters);
+  routes["POST /v1/exporters"] = make_handler(register_exporter);
+  routes["POST /v1/exporters/forget"] = make_handler(forget_exporter);
   routes["POST /v1/bridges/report"] = make_handler(store_bridge_report);
   routes["POST /v1/bridges/remove"] = make_handler(remove_bridge_report);
   routes["POST /v1/cards/allocate"] = make_handler(allocate_card_ids);

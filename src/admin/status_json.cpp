@@ -2,6 +2,8 @@
 
 #include <nlohmann/json.hpp>
 
+#include "admin/monitoring/exporter_status.h"
+
 namespace flowring {
 namespace {
 
@@ -144,6 +146,7 @@ void to_json(json& output, const ClusterStatus& status) {
             {"same_domain_partition_count", status.same_domain_partition_count},
             {"unix_time_ms", status.unix_time_ms},
             {"events", status.events},
+            {"exporters", summarize_exporters(status)},
             {"service_cards", status.service_cards},
             {"interface_cards", status.interface_cards},
             {"embedded_cards", status.embedded_cards},

@@ -1,4 +1,6 @@
 find_package(Boost 1.81 CONFIG REQUIRED GLOBAL)
 find_package(fmt REQUIRED GLOBAL)
+find_package(nlohmann_json REQUIRED)
 find_package(Threads REQUIRED GLOBAL)
 flowring_add_module(base Boost::headers fmt::fmt Threads::Threads)
+target_link_libraries(flowring_base PRIVATE nlohmann_json::nlohmann_json)

@@ -1,5 +1,5 @@
 find_package(CLI11 REQUIRED GLOBAL)
-flowring_add_module(cli flowring_daemon flowring_inspect flowring_traffic CLI11::CLI11)
+flowring_add_module(cli flowring_daemon flowring_export flowring_traffic CLI11::CLI11)
 
 # main/ belongs to the executable alone, so that tests can link the library.
 get_target_property(library_sources flowring_cli SOURCES)

@@ -24,6 +24,7 @@ void register_dashboard_command(CLI::App& app, GlobalOptions& options);
 void register_reference_command(CLI::App& app, GlobalOptions& options);
 void register_key_command(CLI::App& app, GlobalOptions& options);
 void register_conntrack_command(CLI::App& app, GlobalOptions& options);
+void register_export_command(CLI::App& app, GlobalOptions& options);
 void register_trace_command(CLI::App& app, GlobalOptions& options);
 void register_bridge_command(CLI::App& app, GlobalOptions& options);
 void register_daemon_commands(CLI::App& app, GlobalOptions& options);

@@ -67,6 +67,9 @@ StateChange ClusterState::apply_entry(std::string_view entry_bytes,
   if (!entry.settings().empty()) {
     settings_ = decode_settings(entry.settings());
   }
+  if (entry.has_flow_exporters()) {
+    flow_exporters_ = decode_flow_exporters(entry.flow_exporters());
+  }
   if (entry.has_capacity()) {
     capacity_ = decode_capacity(entry.capacity());
   }

@@ -16,6 +16,7 @@
 #include "cluster/assignment_table.h"
 #include "cluster/capacity_setting.h"
 #include "cluster/command_history.h"
+#include "cluster/flow_exporters.h"
 #include "cluster/member_table.h"
 #include "cluster/settings.h"
 #include "policy/stored_set.h"
@@ -158,6 +159,8 @@ class ClusterState {
   const Settings& get_settings() const { return settings_; }
   const CapacitySetting& get_capacity() const { return capacity_; }
   const ApiTokens& get_api_tokens() const { return api_tokens_; }
+  /// A start of the cluster keeps them.
+  const FlowExporters& get_flow_exporters() const { return flow_exporters_; }
   const VersionedPolicy& get_active_policy() const { return active_policy_; }
   const VersionedPolicy& get_staged_policy() const { return staged_policy_; }
   const VersionedPolicy& get_latest_policy() const {
@@ -208,6 +211,7 @@ class ClusterState {
   Settings settings_;
   CapacitySetting capacity_;
   ApiTokens api_tokens_;
+  FlowExporters flow_exporters_;
   VersionedPolicy active_policy_;
   VersionedPolicy staged_policy_;
   std::vector<DevicePath> device_paths_{kUnnamedDevicePath};

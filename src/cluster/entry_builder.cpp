@@ -12,7 +12,7 @@ bool EntryBuilder::is_empty() const {
   return !start_generation_ && updated_nodes_.empty() && removed_nodes_.empty() && steps_.empty() &&
          added_device_paths_.empty() && !tokens_ && !settings_ && !staged_policy_ &&
          !activates_policy_ && !discards_staged_policy_ && commands_.empty() &&
-         highest_reserved_card_id_ == 0 && !capacity_ && !api_tokens_ &&
+         highest_reserved_card_id_ == 0 && !capacity_ && !api_tokens_ && !flow_exporters_ &&
          protocol_version_ == state_.get_protocol_version();
 }
 
@@ -165,6 +165,9 @@ std::string EntryBuilder::serialize_entry(const EntryAnnotation& annotation) con
   }
   if (api_tokens_) {
     *entry.mutable_api_tokens() = encode_api_tokens(*api_tokens_);
+  }
+  if (flow_exporters_) {
+    *entry.mutable_flow_exporters() = encode_flow_exporters(*flow_exporters_);
   }
   if (capacity_) {
     *entry.mutable_capacity() = encode_capacity(*capacity_);

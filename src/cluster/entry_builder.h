@@ -44,6 +44,7 @@ class EntryBuilder {
   void activate_protocol_version(ProtocolVersion version);
   void set_settings(const Settings& settings) { settings_ = settings; }
   void set_api_tokens(ApiTokens tokens) { api_tokens_ = std::move(tokens); }
+  void set_flow_exporters(FlowExporters exporters) { flow_exporters_ = std::move(exporters); }
   void set_capacity(const CapacitySetting& capacity) { capacity_ = capacity; }
   /// Returns the setting after this entry.
   CapacitySetting get_capacity() const { return capacity_.value_or(state_.get_capacity()); }
@@ -84,6 +85,7 @@ class EntryBuilder {
   std::optional<Settings> settings_;
   std::optional<CapacitySetting> capacity_;
   std::optional<ApiTokens> api_tokens_;
+  std::optional<FlowExporters> flow_exporters_;
   std::optional<std::string> staged_policy_;
   StoredSets staged_sets_;
   bool activates_policy_ = false;

@@ -147,6 +147,24 @@ ApiTokens decode_api_tokens(const proto::ApiTokens& message) {
   return tokens;
 }
 
+proto::FlowExporters encode_flow_exporters(const FlowExporters& exporters) {
+  proto::FlowExporters message;
+  for (const auto& [name, id] : exporters) {
+    proto::FlowExporters::Exporter& item = *message.add_exporters();
+    item.set_name(name);
+    item.set_id(id);
+  }
+  return message;
+}
+
+FlowExporters decode_flow_exporters(const proto::FlowExporters& message) {
+  FlowExporters exporters;
+  for (const proto::FlowExporters::Exporter& item : message.exporters()) {
+    exporters[item.name()] = item.id();
+  }
+  return exporters;
+}
+
 proto::Capacity encode_capacity(const CapacitySetting& setting) {
   proto::Capacity message;
   message.set_connection_count(setting.connection_count);

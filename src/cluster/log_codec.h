@@ -36,6 +36,9 @@ ApiTokens decode_api_tokens(const proto::ApiTokens& message);
 proto::Capacity encode_capacity(const CapacitySetting& setting);
 CapacitySetting decode_capacity(const proto::Capacity& message);
 
+proto::FlowExporters encode_flow_exporters(const FlowExporters& exporters);
+FlowExporters decode_flow_exporters(const proto::FlowExporters& message);
+
 proto::EntryAnnotation encode_annotation(const EntryAnnotation& annotation);
 EntryAnnotation decode_annotation(const proto::EntryAnnotation& message);
 

@@ -93,6 +93,19 @@ proto::CardStatistics encode_statistics(const CardStatistics& statistics) {
   *message.mutable_refused_sources() = encode_named_counts(statistics.refused_sources);
   *message.mutable_refused_destinations() = encode_named_counts(statistics.refused_destinations);
   *message.mutable_limited_subscribers() = encode_named_counts(statistics.limited_subscribers);
+  for (const FlowLogStatistics& log : statistics.flow_logs) {
+    proto::FlowLogStatistics& item = *message.add_flow_logs();
+    item.set_exporter_id(log.exporter_id);
+    item.set_is_read(log.is_read);
+    item.set_has_recent_loss(log.has_recent_loss);
+    item.set_buffer_used_bytes(log.buffer_used_bytes);
+    item.set_buffer_limit_bytes(log.buffer_limit_bytes);
+    item.set_buffered_record_count(log.buffered_record_count);
+    item.set_lost_record_count(log.lost_record_count);
+    item.set_lost_log_record_count(log.lost_log_record_count);
+    item.set_exported_record_count(log.exported_record_count);
+    item.set_skipped_interim_record_count(log.skipped_interim_record_count);
+  }
   const DurationHistogram& latency = statistics.latency;
   message.mutable_latency_bucket_counts()->Add(latency.bucket_counts.begin(),
                                                latency.bucket_counts.end());
@@ -135,6 +148,13 @@ CardStatistics decode_statistics(const proto::CardStatistics& message) {
   statistics.refused_sources = decode_named_counts(message.refused_sources());
   statistics.refused_destinations = decode_named_counts(message.refused_destinations());
   statistics.limited_subscribers = decode_named_counts(message.limited_subscribers());
+  for (const proto::FlowLogStatistics& log : message.flow_logs()) {
+    statistics.flow_logs.push_back({log.exporter_id(), log.is_read(), log.has_recent_loss(),
+                                    log.buffer_used_bytes(), log.buffer_limit_bytes(),
+                                    log.buffered_record_count(), log.lost_record_count(),
+                                    log.lost_log_record_count(), log.exported_record_count(),
+                                    log.skipped_interim_record_count()});
+  }
   if (message.latency_bucket_counts_size() == DurationHistogram::kBucketCount) {
     std::copy_n(message.latency_bucket_counts().begin(), DurationHistogram::kBucketCount,
                 statistics.latency.bucket_counts.begin());

@@ -8,6 +8,7 @@
 #include "base/duration_histogram.h"
 #include "base/partition.h"
 #include "cluster/assignment.h"
+#include "cluster/flow_exporters.h"
 #include "flowring/verdict.h"
 #include "wire/client_handshake.h"
 
@@ -118,6 +119,7 @@ struct CardStatistics {
   AddressRates refused_destinations;
   /// The packets over a limit of the policy, for some of the keys, each followed by its set's name.
   AddressRates limited_subscribers;
+  std::vector<FlowLogStatistics> flow_logs;
   /// The verdict latency of an interface card, or the replication lag of a service card.
   DurationHistogram latency;
   /// By rule index of the active policy. RuleHitEncoder sends them, not encode_statistics().

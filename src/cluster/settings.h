@@ -36,6 +36,8 @@ struct Settings {
   std::uint32_t virtual_node_count = 32;
   std::uint32_t max_open_transfers = 32;
   std::uint32_t max_open_backfills = 256;
+  Duration flow_log_interim = std::chrono::minutes(5);
+  std::uint32_t flow_log_buffer_kib = 0;
 
   bool operator==(const Settings&) const = default;
 };

@@ -212,6 +212,9 @@ std::string ClusterState::serialize_snapshot() const {
   if (!api_tokens_.empty()) {
     *prefix.mutable_api_tokens() = encode_api_tokens(api_tokens_);
   }
+  if (!flow_exporters_.empty()) {
+    *prefix.mutable_flow_exporters() = encode_flow_exporters(flow_exporters_);
+  }
   prefix.set_highest_card_id(highest_card_id_);
   prefix.set_protocol_version(protocol_version_);
   prefix.set_protocol_activation_version(protocol_activation_version_);
@@ -274,6 +277,7 @@ StateChange ClusterState::apply_snapshot(std::string_view snapshot_bytes,
   state.tokens_ = decode_ring_change(snapshot.ring(), {});
   state.ring_input_hash_ = snapshot.ring().input_hash();
   state.settings_ = decode_settings(snapshot.settings());
+  state.flow_exporters_ = decode_flow_exporters(snapshot.flow_exporters());
   state.capacity_ = decode_capacity(snapshot.capacity());
   state.api_tokens_ = decode_api_tokens(snapshot.api_tokens());
   state.active_policy_ = decode_policy(snapshot.active_policy());

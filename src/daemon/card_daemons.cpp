@@ -69,6 +69,7 @@ void run_card(const DaemonConfig& config, CardConfig card_config, std::size_t he
 void run_service_card(const DaemonConfig& config) {
   ServiceCardConfig card_config;
   card_config.uses_background_threads = true;
+  card_config.read_unix_time_ms = read_unix_time_ms;
   // The reserve shortens a failover by milliseconds. A crowded host waits far longer than that to
   // suspect a card, and its hundreds of reserves would take gigabytes and seconds of page faults.
   const bool is_crowded = config.polling_interval_factor > 1;

@@ -139,9 +139,7 @@ class ControllerDaemon final : public AdminBackend, private Controller::Listener
     config.capacity = options.capacity;
     config.replaces_capacity = options.replaces_capacity;
     config.read_process_state = ProcessStateSampler(config.member.address.host);
-    config.read_unix_time_ms = [] {
-      return std::chrono::system_clock::now().time_since_epoch() / std::chrono::milliseconds(1);
-    };
+    config.read_unix_time_ms = read_unix_time_ms;
     return config;
   }
 

@@ -12,6 +12,10 @@
 
 namespace flowring {
 
+inline std::int64_t read_unix_time_ms() {
+  return std::chrono::system_clock::now().time_since_epoch() / std::chrono::milliseconds(1);
+}
+
 /// Another thread writes the log. If it falls behind, the oldest messages are dropped.
 void start_logging(const DaemonConfig& config);
 

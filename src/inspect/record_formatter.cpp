@@ -145,21 +145,7 @@ void append_transport_options(LineWriter& line, const RecordSummary& record,
   if (record.event != RecordEvent::kNone) {
     line.append_parts(R"("event":")", find_name(kEventNames, record.event), "\",");
   }
-  line.append_parts(R"("family":")", find_name(kFamilyNames, record.ip_version));
-  line.append_parts(R"(","protocol":")", find_name(kProtocolNames, record.protocol));
-  line.append_parts(R"(","source_address":")",
-                    AddressText(record.source_address, record.ip_version));
-  line.append_parts(R"(","destination_address":")",
-                    AddressText(record.destination_address, record.ip_version));
-  line.append_parts(R"(","protocol_number":)", record.protocol);
-  if (is_icmp(record.protocol)) {
-    line.append_parts(R"(,"icmp_type":)", record.destination_port / 256U);
-    line.append_parts(R"(,"icmp_code":)", record.destination_port % 256U);
-    line.append_parts(R"(,"icmp_id":)", record.source_port);
-  } else if (has_ports(record.protocol) || record.protocol == ip_protocol::kGre) {
-    line.append_parts(R"(,"source_port":)", record.source_port);
-    line.append_parts(R"(,"destination_port":)", record.destination_port);
-  }
+  line = append_json_tuple(line, record);
   if (const auto state_names = get_state_names(record.protocol); !state_names.empty()) {
     line.append_parts(R"(,"state":")", find_name(state_names, record.state), "\"");
   }
@@ -183,6 +169,25 @@ std::string format_line_prefix(const OutputFormat& format,
 }
 
 }  // namespace
+
+[[gnu::flatten]] LineWriter append_json_tuple(LineWriter line, const RecordSummary& record) {
+  line.append_parts(R"("family":")", find_name(kFamilyNames, record.ip_version));
+  line.append_parts(R"(","protocol":")", find_name(kProtocolNames, record.protocol));
+  line.append_parts(R"(","source_address":")",
+                    AddressText(record.source_address, record.ip_version));
+  line.append_parts(R"(","destination_address":")",
+                    AddressText(record.destination_address, record.ip_version));
+  line.append_parts(R"(","protocol_number":)", record.protocol);
+  if (is_icmp(record.protocol)) {
+    line.append_parts(R"(,"icmp_type":)", record.destination_port / 256U);
+    line.append_parts(R"(,"icmp_code":)", record.destination_port % 256U);
+    line.append_parts(R"(,"icmp_id":)", record.source_port);
+  } else if (has_ports(record.protocol) || record.protocol == ip_protocol::kGre) {
+    line.append_parts(R"(,"source_port":)", record.source_port);
+    line.append_parts(R"(,"destination_port":)", record.destination_port);
+  }
+  return line;
+}
 
 void RecordFormatter::add_device_paths(std::span<const DevicePath> paths) {
   while (device_fields_.size() < paths.size()) {

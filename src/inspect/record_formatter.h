@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "cluster/inspection_messages.h"
+#include "inspect/line_writer.h"
 
 namespace flowring {
 
@@ -45,6 +46,9 @@ class RecordFormatter {
   std::vector<std::string> device_fields_;
   std::vector<char> buffer_;
 };
+
+/// Appends the JSON members from the family to the ports, without a comma around them.
+LineWriter append_json_tuple(LineWriter line, const RecordSummary& record);
 
 /// Writes all of `text` to standard output, unbuffered. Throws std::system_error.
 void write_standard_output(std::string_view text);

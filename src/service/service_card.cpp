@@ -4,6 +4,7 @@
 
 #include "service/admission/random_source_reader.h"
 #include "service/datapath/batch_processor.h"
+#include "service/flow_log/interim_reporter.h"
 #include "service/inspection/inspection_server.h"
 #include "service/maintenance/expiry_sweeper.h"
 #include "service/maintenance/table_resizer.h"
@@ -41,6 +42,7 @@ class ServiceCard::Implementation final : public MemberAgent::Listener {
                 config.uses_background_threads),
         limiter_(config.member.node_id, config.hash_key, state_, store_, policy_.get_rules(),
                  loopback_),
+        flow_log_(agent_, store_, peers_, connection_events_, config.read_unix_time_ms),
         copy_requester_(state_, store_, peers_, config.copy_window_entry_count) {}
 
   void handle_messages(std::span<const InboundMessage> messages, TimePoint now) {
@@ -83,6 +85,7 @@ class ServiceCard::Implementation final : public MemberAgent::Listener {
     policy_.poll_pickup(now);
     replica_validator_.handle_state_change();
     assignment_applier_.apply_change(change, now);
+    flow_log_.handle_state_change(change);
     if (!change.partitions.empty()) {
       output_commit_.handle_assignment_change(state_);
       executor_.schedule_full_retry();
@@ -109,6 +112,7 @@ class ServiceCard::Implementation final : public MemberAgent::Listener {
     peers_.set_refusal_state(backlog_.get_refusal_state());
     peers_.set_min_lease_duration(backlog_.get_min_lease_duration());
     sampler_.advance_time(now);
+    flow_log_server_.advance_time(now);
     const RingVersion version = state_.get_version();
     const TimePoint deadline =
         agent_.is_joined() && !agent_.is_removed() ? finish_cycle(now) : TimePoint::max();
@@ -132,6 +136,7 @@ class ServiceCard::Implementation final : public MemberAgent::Listener {
       return;
     }
     reporter_.fill_statistics(statistics);
+    flow_log_server_.fill_statistics(statistics);
     statistics.latency = peers_.get_replication_lag();
     statistics.rule_hit_counts = policy_.get_rule_hit_counts();
     statistics.counters.insert({
@@ -299,8 +304,8 @@ class ServiceCard::Implementation final : public MemberAgent::Listener {
     flush_output(now);  // Verdicts wait for these messages, so they precede the background work.
     const TimePoint background_deadline = scheduler_.run_tasks(
         now, releaser_, promotion_sweeper_, limiter_.get_counter(), limiter_.get_rebuilder(),
-        copy_sender_, copy_requester_, sweeper_, resizer_, inspection_server_.get_scanner(),
-        policy_sweeper_, replica_validator_);
+        copy_sender_, copy_requester_, sweeper_, resizer_, flow_log_server_,
+        inspection_server_.get_scanner(), policy_sweeper_, replica_validator_, interim_reporter_);
     const TimePoint output_deadline = std::min(
         {flush_output(now), inspection_server_.serve_readers(now), limiter_.process_timeouts(now)});
     return loopback_.has_messages()
@@ -351,6 +356,8 @@ class ServiceCard::Implementation final : public MemberAgent::Listener {
   PeerTable peers_{loopback_, agent_};
   PeerMonitor peer_monitor_{agent_, peers_};
   Replicator replicator_{store_, peers_, policy_.get_rules()};
+  ConnectionEvents connection_events_{store_, replicator_, policy_.get_rules()};
+  FlowLog flow_log_;
   OutputCommit output_commit_{store_, peers_, replicator_, replies_};
   RequestExecutor executor_{state_,   store_,  peers_,     replicator_, output_commit_,
                             replies_, policy_, admission_, limiter_};
@@ -374,16 +381,21 @@ class ServiceCard::Implementation final : public MemberAgent::Listener {
   TableResizer resizer_{store_, agent_.get_config().weight};
   ProgressReporter reporter_{agent_, store_};
   CopyRequester copy_requester_;
-  CopySender copy_sender_{state_, store_, peers_, policy_.get_rules(), reporter_};
+  CopySender copy_sender_{state_, store_, peers_, policy_.get_rules(), reporter_, flow_log_};
   PromotionSweeper promotion_sweeper_{store_};
   LeaseFences fences_{state_, store_, peers_, promotion_sweeper_};
   PartitionReleaser releaser_{state_, store_, peers_, replicator_, policy_.get_rules()};
   AssignmentApplier assignment_applier_{agent_,          store_,    peers_,
                                         replicator_,     fences_,   promotion_sweeper_,
                                         copy_requester_, releaser_, reporter_};
-  StreamReceiver stream_receiver_{
-      state_, store_, policy_.get_rules(), executor_, copy_requester_, copy_sender_, reporter_};
-  InspectionServer inspection_server_{state_, store_, executor_, replicator_, policy_, loopback_};
+  StreamReceiver stream_receiver_{state_,          store_,       policy_.get_rules(), executor_,
+                                  copy_requester_, copy_sender_, reporter_,           flow_log_};
+  FlowLogServer flow_log_server_{state_, store_, replicator_, flow_log_, loopback_};
+  InterimReporter interim_reporter_{state_,   store_, peers_, executor_, policy_.get_rules(),
+                                    flow_log_};
+  InspectionServer inspection_server_{state_,           store_,   executor_,
+                                      replicator_,      policy_,  connection_events_,
+                                      flow_log_server_, loopback_};
   BackgroundScheduler scheduler_{*cpu_meter_, backlog_.get_queue_delay()};
   std::vector<const ServicePeer*> stream_senders_;
   std::uint64_t rejected_message_count_ = 0;

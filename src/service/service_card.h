@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 
 #include "cluster/member_agent.h"
@@ -19,6 +20,8 @@ struct ServiceCardConfig {
   /// The requested entries in flight. Writes queue behind them, for under a millisecond.
   std::size_t copy_window_entry_count = 8192;
   std::shared_ptr<CpuMeter> cpu_meter = std::make_shared<CpuMeter>();
+  /// Only for the times in the flow log.
+  std::function<std::int64_t()> read_unix_time_ms = [] { return 0; };
 };
 
 /// Holds records as their owner or replica, and decides the packets of those that it owns.

@@ -60,6 +60,11 @@ enum class MessageType : std::uint8_t {
   kScanReply = 67,
   kEventSubscription = 68,
   kEvents = 69,
+
+  // Between a service card and an exporter (cluster/flow_log_messages.h).
+  kFlowLogRequest = 80,
+  kFlowLogReply = 81,
+  kFlowLogAcknowledgement = 82,
 };
 
 /// The start of every message. Integers on the wire are little-endian.

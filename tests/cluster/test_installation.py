@@ -163,7 +163,7 @@ def test_systemd_accepts_the_units(package_prefix, tmp_path):
     for path in (package_prefix.parent / "lib/systemd/system").iterdir():
         (tmp_path / path.name).write_text(path.read_text().replace("=/usr/", f"={package_prefix}/"))
     unit_paths = list(tmp_path.iterdir())
-    assert len(unit_paths) == 5
+    assert len(unit_paths) == 6
     command = ("systemd-analyze", "verify", "--man=no", *unit_paths)
     assert "flowring" not in run_command(*command, stderr=subprocess.STDOUT)
 

@@ -27,6 +27,8 @@ SELECTIONS = {
     },
     "protocol": {
         "cluster/command_history.h": "CommandScope|CommandRecord::State",
+        "cluster/flow_log_messages.h": "FlowLog.*",
+        "cluster/flow_record.h": "Flow.*|EndReason|LoggedPacket",
         "cluster/inspection_messages.h": ".*",
         "cluster/member.h": "MemberRole|MemberState|SuspicionCause|kFirstEmbeddedCardId",
         "cluster/partition_step.h": "StepKind",

@@ -6,6 +6,7 @@
 #include <numeric>
 
 #include "cluster/cluster_state.h"
+#include "cluster/flow_log_messages.h"
 #include "cluster/inspection_messages.h"
 #include "cluster/partition_step.h"
 #include "conntrack/loaded_record.h"

@@ -2,7 +2,7 @@ file(GLOB library_sources CONFIGURE_DEPENDS runtime/*.cpp checks/*.cpp random/*.
 add_library(simulation STATIC simulation.cpp loaded_cluster.cpp ${library_sources})
 target_include_directories(simulation PUBLIC ..)
 target_link_libraries(simulation PUBLIC flowring_service flowring_interface flowring_controller
-                                        flowring_client)
+                                        flowring_export)
 
 add_executable(simulator simulator_main.cpp)
 target_link_libraries(simulator PRIVATE simulation)

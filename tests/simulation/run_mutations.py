@@ -35,6 +35,22 @@ class Edit:
 MUTATIONS = {
     "lease": Edit(
         "service/replication/lease.h", "*request_time_ + duration_ / 4;", "TimePoint::max();"),
+    "flow_log_backfill": Edit(
+        "service/flow_log/flow_log.cpp", "if (log == nullptr) {",
+        "if (log == nullptr || header.type == ItemType::kFlowLog) {"),
+    "flow_log_merge": Edit(
+        "service/flow_log/exporter_log.cpp", "retired = is_kept ?", "retired = is_kept && false ?"),
+    "flow_log_output_commit": Edit(
+        "service/flow_log/flow_log_server.cpp",
+        "replicator_.find_lagging_peer(partition, last_write_number) == kNoPeer", "true"),
+    "flow_log_unsaved_entry": Edit(
+        "service/flow_log/flow_log.cpp", "has_same_endpoints(record.summary, summary)",
+        "has_same_endpoints(record.summary, summary) && false"),
+    "flow_log_atomic_end": Edit(
+        "service/flow_log/flow_log.cpp", "reserve_message_space(kMaxEndSize)",
+        "reserve_message_space(0)"),
+    "flow_log_lost_count": Edit(
+        "service/flow_log/flow_log.cpp", "log.raise_lost_count(item.lost_count);", ""),
     "repair_memory_reserve": Edit(
         "cluster/capacity.cpp", "? 1 : find_limiting_host().limit_fraction;", "? 1 : 1;"),
     "undone_removal": Edit(

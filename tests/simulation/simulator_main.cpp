@@ -15,6 +15,7 @@ int main(int argc, char** argv) {
       ->check(CLI::PositiveNumber);
   app.add_flag("--embedded", options.has_embedded_clients, "Let some clients steer their packets");
   app.add_flag("--domains", options.has_failure_domains, "Group the hosts into failure domains");
+  app.add_flag("--flow-log", options.has_flow_log, "Run exporters, and check their records");
   app.add_flag("--trace", options.trace_level,
                "Print faults, log entries and packets; if given twice, messages too");
   app.add_flag("--probes", prints_probes, "Print how often each rare event occurred");

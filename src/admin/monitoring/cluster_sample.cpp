@@ -1,8 +1,8 @@
 #include "admin/monitoring/cluster_sample.h"
 
 #include <algorithm>
-#include <nlohmann/json.hpp>
 
+#include "base/utf8.h"
 #include "controller/placement/assignment_summary.h"
 #include "policy/policy.h"
 
@@ -21,11 +21,6 @@ RingSegment::Health get_health(const Assignment& assignment, const MemberTable& 
 }
 
 }  // namespace
-
-std::string replace_invalid_utf8(std::string_view text) {
-  using nlohmann::json;
-  return json::parse(json(text).dump(-1, ' ', false, json::error_handler_t::replace));
-}
 
 std::vector<RuleDescription> describe_rules(const PolicySource& source) {
   const std::shared_ptr<const Policy> policy = compile_policy(source.text, source.sets);

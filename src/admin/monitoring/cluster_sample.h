@@ -49,7 +49,4 @@ std::vector<RuleDescription> describe_rules(const PolicySource& source);
 /// are not committed.
 std::vector<RingSegment> summarize_ring(const ClusterState& state, const MemberTable& members);
 
-/// Replaces invalid UTF-8 with U+FFFD. One invalid label makes Prometheus reject a whole scrape.
-std::string replace_invalid_utf8(std::string_view text);
-
 }  // namespace flowring

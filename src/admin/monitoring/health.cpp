@@ -7,6 +7,7 @@
 #include "admin/admin_client.h"
 #include "admin/monitoring/capacity_health.h"
 #include "admin/monitoring/domain_health.h"
+#include "admin/monitoring/exporter_status.h"
 #include "admin/monitoring/wait_reason.h"
 #include "base/recent_counts.h"
 
@@ -278,6 +279,7 @@ Health assess_health(const ClusterStatus& status, std::span<const bridge::Bridge
   check_occupancy(status, compute_quota_percent, "quota_nearly_full",
                   "the quota of half-open and unreplied connections", problems);
   check_capacity(status, problems);
+  check_exporters(status, problems);
   check_members(status, problems);
   check_failure_domains(status, problems);
   check_supervisors(status, problems);

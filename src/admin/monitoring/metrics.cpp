@@ -7,7 +7,9 @@
 #include <limits>
 #include <unordered_map>
 
+#include "admin/monitoring/exporter_status.h"
 #include "admin/monitoring/health.h"
+#include "base/utf8.h"
 
 namespace flowring {
 namespace {
@@ -246,6 +248,37 @@ void add_bridge_metrics(const bridge::BridgeReport& report, MetricSet& metrics) 
   }
 }
 
+void add_exporter_metrics(const ClusterStatus& status, MetricSet& metrics) {
+  for (const ExporterStatus& exporter : summarize_exporters(status)) {
+    const Labels labels = {{"exporter", exporter.name}};
+    metrics.add_gauge("exporter_up", "1 if running processes read an exporter's whole flow log.",
+                      exporter.is_running, labels);
+    metrics.add_gauge("exporter_buffered_records", "Records that wait for an exporter.",
+                      exporter.buffered_record_count, labels);
+    metrics.add_gauge("exporter_buffer_used_ratio", "How full an exporter's fullest buffer is.",
+                      exporter.buffer_used_fraction, labels);
+    // The sums can dip while partitions move, which a counter would show as a reset.
+    metrics.add_gauge("exporter_lost_records", "Connections that a full buffer has discarded.",
+                      exporter.lost_record_count, labels);
+    metrics.add_gauge("exporter_lost_log_records", "Logged packets that were discarded.",
+                      exporter.lost_log_record_count, labels);
+  }
+  for (const MemberStatus& card : status.service_cards) {
+    for (const auto& [name, id] : status.flow_exporters) {
+      const auto& logs = card.statistics.flow_logs;
+      if (const auto log = std::ranges::find(logs, id, &FlowLogStatistics::exporter_id);
+          log != logs.end()) {
+        const Labels labels = {{"exporter", name}, {"card", std::to_string(card.member.card_id)}};
+        metrics.add_counter("exported_records_total", "Records that an exporter has acknowledged.",
+                            log->exported_record_count, labels);
+        metrics.add_counter("skipped_interim_records_total",
+                            "Interim records that yielded to an exporter's backlog.",
+                            log->skipped_interim_record_count, labels);
+      }
+    }
+  }
+}
+
 void add_rule_metrics(const ClusterSample& sample, MetricSet& metrics) {
   std::map<Labels, std::uint64_t> counter_totals;
   for (std::size_t index = 0; index < sample.rules->size(); ++index) {
@@ -278,6 +311,7 @@ std::string format_metrics(const std::optional<ClusterSample>& sample) {
     add_health_metrics(assess_health(status, sample->bridges), metrics);
     for (const MemberStatus* card : status.list_members()) add_member_metrics(*card, metrics);
     for (const bridge::BridgeReport& report : sample->bridges) add_bridge_metrics(report, metrics);
+    add_exporter_metrics(status, metrics);
     add_rule_metrics(*sample, metrics);
   }
   return metrics.serialize_text();

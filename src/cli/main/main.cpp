@@ -33,6 +33,7 @@ constexpr std::initializer_list<RegisterFunction> kCommands = {
     register_upgrade_command,
     register_key_command,
     register_conntrack_command,
+    register_export_command,
     register_trace_command,
     register_bridge_command,
     register_daemon_commands, register_relay_command,

@@ -52,6 +52,14 @@ struct SetSettingsCommand {
   std::optional<FencingToken> token = {};
 };
 
+/// Makes the service cards keep a flow log for `name`, or discard it. Completes when every
+/// reachable card has applied that, with AdminResult::exporter_id.
+struct SetExporterCommand {
+  std::string name;
+  bool is_registered = true;
+  std::optional<FencingToken> token = {};
+};
+
 /// Gives the service cards the record limits for `capacity` connections. Completes when every
 /// reachable card has applied them.
 struct SetCapacityCommand {
@@ -136,7 +144,7 @@ using AdminCommand =
     std::variant<GetStatusCommand, FinalizeUpgradeCommand, LoadPolicyCommand, SetSettingsCommand,
                  RemoveCardsCommand, ResumeCardsCommand, SetWeightCommand, WaitUntilBalancedCommand,
                  AllocateCardIdsCommand, ReadBarrierCommand, SetCapacityCommand,
-                 SetFailureDomainCommand, SetApiTokenCommand>;
+                 SetFailureDomainCommand, SetApiTokenCommand, SetExporterCommand>;
 
 /// Chosen by the caller, and unique among its unfinished commands.
 using AdminCommandId = std::uint64_t;
@@ -196,6 +204,7 @@ struct ClusterStatus {
   bool has_lost_policy_sets = false;
   std::uint64_t connection_count = 0;
   CapacityStatus capacity;
+  FlowExporters flow_exporters;
   /// Partitions without a reachable, complete owner. `connection_count` may lack their records.
   std::uint32_t uncounted_partition_count = 0;
   std::uint32_t degraded_partition_count = 0;
@@ -260,6 +269,8 @@ struct AdminResult {
   ClusterStatus status;
   RebalanceSummary rebalance;
   CardId first_card_id = 0;
+  /// 0 if the name is not registered.
+  ExporterId exporter_id = 0;
 };
 
 }  // namespace flowring

@@ -227,6 +227,40 @@ class SetSettingsOperation : public OperationBase<SetSettingsCommand> {
   }
 };
 
+class SetExporterOperation : public OperationBase<SetExporterCommand> {
+ public:
+  using OperationBase::OperationBase;
+
+  std::optional<CommandScope> get_scope() const override { return CommandScope::kSettings; }
+
+  bool add_changes(EntryBuilder& builder, TimePoint /*now*/) override {
+    FlowExporters exporters = state_.get_flow_exporters();
+    if (command_.is_registered) {
+      exporters.try_emplace(command_.name, builder.get_version());
+    } else if (exporters.erase(command_.name) == 0) {
+      throw std::invalid_argument(fmt::format(
+          "no exporter has the name '{}'; `flowring export list` shows them", command_.name));
+    }
+    if (exporters.size() > kMaxExporterCount) {
+      throw std::invalid_argument(fmt::format(
+          "the cluster already has {} exporter names: remove one with `flowring export forget`",
+          kMaxExporterCount));
+    }
+    if (exporters != state_.get_flow_exporters()) {
+      builder.set_flow_exporters(std::move(exporters));
+    }
+    return true;
+  }
+
+  Completion poll_completion(TimePoint /*now*/) override {
+    const FlowExporters& exporters = state_.get_flow_exporters();
+    AdminResult result;
+    result.exporter_id = exporters.contains(command_.name) ? exporters.at(command_.name) : 0;
+    const RingVersion version = result.exporter_id != 0 ? result.exporter_id : commit_version_;
+    return has_heartbeats_from(version, context_) ? Completion(result) : std::nullopt;
+  }
+};
+
 class SetCapacityOperation : public OperationBase<SetCapacityCommand> {
  public:
   using OperationBase::OperationBase;
@@ -585,6 +619,9 @@ struct OperationFactory {
   }
   Result operator()(SetSettingsCommand command) const {
     return std::make_unique<SetSettingsOperation>(std::move(command), context);
+  }
+  Result operator()(SetExporterCommand command) const {
+    return std::make_unique<SetExporterOperation>(std::move(command), context);
   }
   Result operator()(SetCapacityCommand command) const {
     return std::make_unique<SetCapacityOperation>(std::move(command), context);

@@ -160,6 +160,7 @@ ClusterStatus StatusPoller::make_status(TimePoint now) const {
     status.has_withheld_failover = count_reachable_service_cards(known_members.get_members()) <
                                    count_reachable_service_cards(state.get_members());
     status.capacity = CapacityModel(state.get_members()).get_status(state.get_capacity());
+    status.flow_exporters = state.get_flow_exporters();
     status.missing_controllers = list_missing_controllers(context_);
     status.foreign_hosts = context_.second_cluster_detector.list_foreign_hosts(now);
     status.lost_partition_count = state.get_lost_partition_count();

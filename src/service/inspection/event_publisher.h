@@ -4,17 +4,16 @@
 #include <vector>
 
 #include "cluster/inspection_messages.h"
-#include "service/policy/active_policy.h"
-#include "service/replication/replicator.h"
+#include "service/flow_log/connection_events.h"
 
 namespace flowring {
 
-/// Turns this card's writes into events for its subscribers. It observes the Replicator only while
-/// it has one. An event for which a subscriber's link has no room is counted and discarded.
-class EventPublisher final : private WriteObserver {
+/// Sends the ConnectionEvents to the subscribers of `conntrack -E`, at once and without keeping
+/// them. An event for which a subscriber's link has no room is counted and discarded.
+class EventPublisher final : private ConnectionEvents::Listener {
  public:
-  EventPublisher(Replicator& replicator, const ActivePolicy& policy, MessageSink& sink)
-      : replicator_(replicator), policy_(policy), sink_(sink) {}
+  EventPublisher(const Replicator& replicator, ConnectionEvents& events, MessageSink& sink)
+      : replicator_(replicator), events_(events), sink_(sink) {}
 
   void update_subscription(NodeId reader, const EventSubscription& subscription);
   void remove_subscriber(NodeId reader);
@@ -30,18 +29,11 @@ class EventPublisher final : private WriteObserver {
     std::vector<RecordSummary> events;
   };
 
-  void observe_write(const Partition& partition, const Entry<Ipv4Address>& previous,
-                     RecordValue value, TimePoint now) override;
-  void observe_write(const Partition& partition, const Entry<Ipv6Address>& previous,
-                     RecordValue value, TimePoint now) override;
-  template <typename Address>
-  void publish_write(const Partition& partition, const Entry<Address>& previous,
-                     const RecordValue& value, TimePoint now);
-  void publish_event(const RecordSummary& event);
+  void handle_event(const ConnectionEvent& connection_event, TimePoint now) override;
   bool send_events(NodeId reader, Subscriber& subscriber);
 
-  Replicator& replicator_;
-  const ActivePolicy& policy_;
+  const Replicator& replicator_;
+  ConnectionEvents& events_;
   MessageSink& sink_;
   std::map<NodeId, Subscriber> subscribers_;
   bool has_output_ = false;

@@ -13,6 +13,10 @@ const Message* read_message(const InboundMessage& message) {
 }  // namespace
 
 bool InspectionServer::handle_message(const InboundMessage& message, TimePoint now) {
+  if (state_.find_member(message.sender) == nullptr && flow_log_server_.add_message(message)) {
+    expiry_times_[message.sender] = now + kReaderTimeout;
+    return true;
+  }
   const auto* request = read_message<ScanRequest>(message);
   const auto* subscription = read_message<EventSubscription>(message);
   if ((request == nullptr && subscription == nullptr) ||
@@ -49,6 +53,7 @@ TimePoint InspectionServer::serve_known_readers(TimePoint now) {
 void InspectionServer::remove_reader(NodeId reader) {
   expiry_times_.erase(reader);
   publisher_.remove_subscriber(reader);
+  flow_log_server_.remove_reader(reader);
   sink_.remove_peer(reader);
 }
 

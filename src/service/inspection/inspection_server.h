@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "service/flow_log/flow_log_server.h"
 #include "service/inspection/event_publisher.h"
 #include "service/inspection/record_scanner.h"
 
@@ -13,11 +14,12 @@ class InspectionServer {
  public:
   InspectionServer(const ClusterState& state, const PartitionStore& store,
                    RequestExecutor& executor, Replicator& replicator, const ActivePolicy& policy,
-                   MessageSink& sink)
+                   ConnectionEvents& events, FlowLogServer& flow_log_server, MessageSink& sink)
       : state_(state),
         sink_(sink),
         scanner_(state, store, executor, policy, sink),
-        publisher_(replicator, policy, sink) {}
+        publisher_(replicator, events, sink),
+        flow_log_server_(flow_log_server) {}
 
   /// Returns false if the message is not a valid request of a reader.
   bool handle_message(const InboundMessage& message, TimePoint now);
@@ -39,6 +41,7 @@ class InspectionServer {
   MessageSink& sink_;
   RecordScanner scanner_;
   EventPublisher publisher_;
+  FlowLogServer& flow_log_server_;
   /// When each reader is removed unless it sends another message.
   std::map<NodeId, TimePoint> expiry_times_;
 };

@@ -143,6 +143,10 @@ std::uint32_t CopySender::send_entries(CopyRequest& request, const PartitionCopy
           send_results(peer, store_.get_live_partition(request.item.partition).get_results(),
                        make_header(ItemType::kBackfillResults, 0), now);
     }
+    const ItemType log_type =
+        type == ItemType::kMergeEntry ? ItemType::kMergeFlowLog : ItemType::kFlowLog;
+    entry_count += flow_log_.send_logs(peer, make_header(log_type, 0), copy.created_version) /
+                   sizeof(EntryItem);
     if (copy.get_entry_count() != 0) {
       peers_.send_item(peer, make_header(ItemType::kReserveIpv4, copy.tables[0].get_entry_count()));
       peers_.send_item(peer, make_header(ItemType::kReserveIpv6, copy.tables[1].get_entry_count()));

@@ -5,6 +5,7 @@
 #include <deque>
 #include <vector>
 
+#include "service/flow_log/flow_log.h"
 #include "service/partition/partition_store.h"
 #include "service/partition/progress_reporter.h"
 #include "service/scheduling/background_task.h"
@@ -16,8 +17,13 @@ namespace flowring {
 class CopySender final : public BackgroundTask {
  public:
   CopySender(const ClusterState& state, PartitionStore& store, PeerTable& peers,
-             const TrackerRules& rules, ProgressReporter& reporter)
-      : state_(state), store_(store), peers_(peers), rules_(rules), reporter_(reporter) {}
+             const TrackerRules& rules, ProgressReporter& reporter, FlowLog& flow_log)
+      : state_(state),
+        store_(store),
+        peers_(peers),
+        rules_(rules),
+        reporter_(reporter),
+        flow_log_(flow_log) {}
 
   /// `item` is a kBackfillRequest or a kMergeRequest. Merges and repairs go ahead of all planned
   /// backfills, including one that has started.
@@ -78,6 +84,7 @@ class CopySender final : public BackgroundTask {
   PeerTable& peers_;
   const TrackerRules& rules_;
   ProgressReporter& reporter_;
+  FlowLog& flow_log_;
   /// The urgent requests come first.
   std::deque<CopyRequest> requests_;
   /// Requests that wait for a fence to end or for the owner to become complete.

@@ -29,6 +29,13 @@ class OutboundStream {
     return std::exchange(tail_, tail_ + size);
   }
 
+  /// Makes the next `size` bytes part of one message, so the peer applies all of them or none.
+  void reserve_message_space(std::size_t size) {
+    if (size > static_cast<std::size_t>(end_ - tail_)) {
+      add_chunk();
+    }
+  }
+
   /// Starts loading the memory of the next item.
   void prefetch_chunk() const { prefetch_line(tail_); }
 

@@ -76,6 +76,10 @@ enum class ItemType : std::uint8_t {
   /// Rule 18. `argument` is OrderHistory::get_age_ms(). It precedes the entries of those writes.
   kOrderDependentWrite = 12,
   kOrderHistory = 13,  ///< As kOrderDependentWrite, from a copy that knows all earlier ones.
+
+  // A FlowLogItem. `argument` bytes follow its ItemHeader.
+  kFlowLog = 32,
+  kMergeFlowLog = 33,
 };
 
 struct ItemHeader {
@@ -85,6 +89,7 @@ struct ItemHeader {
   static constexpr std::uint8_t kResultFlag = 0x04;
 
   bool is_entry() const { return type <= ItemType::kMergeEntry; }
+  bool is_flow_log() const { return type == ItemType::kFlowLog || type == ItemType::kMergeFlowLog; }
   bool is_ipv6() const { return (flags & kIpv6Flag) != 0; }
   bool has_remainder() const { return (flags & kRemainderFlag) != 0; }
   bool has_result() const { return (flags & kResultFlag) != 0; }
@@ -139,6 +144,16 @@ struct EntryItem {
       value.set_change_time(now_ms - max_ack[0]);
     }
   }
+};
+
+/// The state of one PartitionLog, followed by any number of its FlowRecord values.
+struct FlowLogItem {
+  ItemHeader header;
+  RingVersion exporter_id = 0;
+  /// A FlowLogKind.
+  std::uint32_t kind = 0;
+  std::uint64_t acknowledged_position = 0;
+  std::uint64_t lost_count = 0;
 };
 
 /// Returns the size of an EntryItem and of what follows it. Branch-free.

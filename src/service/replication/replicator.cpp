@@ -2,11 +2,9 @@
 
 namespace flowring {
 
-void Replicator::notify_observer(Partition& partition, bool is_ipv6, const Slot& slot,
-                                 RecordValue value, TimePoint now) {
-  partition.get_table(is_ipv6).read_entry(slot, [&](const auto& previous) {
-    observer_->observe_write(partition, previous, value, now);
-  });
+void Replicator::notify_observer(const PartitionHeader& header, bool is_ipv6, const Slot& slot,
+                                 RecordValue value, bool is_new_record, TimePoint now) {
+  observer_->observe_write(header, is_ipv6, slot, value, is_new_record, now);
 }
 
 void Replicator::record_order_dependent_write(Partition& partition, TimePoint now) {

@@ -13,14 +13,15 @@ class StreamReceiver {
  public:
   StreamReceiver(const ClusterState& state, PartitionStore& store, const TrackerRules& rules,
                  RequestExecutor& executor, CopyRequester& requester, CopySender& sender,
-                 ProgressReporter& reporter)
+                 ProgressReporter& reporter, FlowLog& flow_log)
       : state_(state),
         store_(store),
         rules_(rules),
         executor_(executor),
         requester_(requester),
         sender_(sender),
-        reporter_(reporter) {}
+        reporter_(reporter),
+        flow_log_(flow_log) {}
 
   /// Queues the first items for prefetch_slots(), which loads their partitions and slots. Call it
   /// for all messages of a cycle first, so that the cache misses of many small messages overlap.
@@ -52,6 +53,7 @@ class StreamReceiver {
   void merge_entry(Partition& partition, const EntryItem& item, std::uint32_t now_ms);
   void store_results(Partition& partition, const ItemHeader& item, std::uint32_t now_ms);
   void apply_item(ServicePeer& peer, const ItemHeader& item, TimePoint now);
+  bool apply_flow_log_item(const ItemHeader& item);
   void finish_merge(Partition& partition, const Copy& source, RingVersion source_covers_from,
                     std::uint32_t now_ms);
 
@@ -62,6 +64,7 @@ class StreamReceiver {
   CopyRequester& requester_;
   CopySender& sender_;
   ProgressReporter& reporter_;
+  FlowLog& flow_log_;
   Fifo<PendingEntry> pending_entries_;
   std::uint64_t discarded_write_count_ = 0;
 };

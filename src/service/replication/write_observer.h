@@ -4,14 +4,13 @@
 
 namespace flowring {
 
-/// Sees each write of an owner, in which `value` replaces that of `previous`. Backfills, merges
-/// and a replica's writes are not reported. It must not change any table.
+/// Sees each write of an owner, before `value` replaces that of `slot`. Backfills, merges and a
+/// replica's writes are not reported. It must not change any table.
 class WriteObserver {
  public:
-  virtual void observe_write(const Partition& partition, const Entry<Ipv4Address>& previous,
-                             RecordValue value, TimePoint now) = 0;
-  virtual void observe_write(const Partition& partition, const Entry<Ipv6Address>& previous,
-                             RecordValue value, TimePoint now) = 0;
+  /// `is_new_record` is true if `value` does not derive from a record that `slot` holds.
+  virtual void observe_write(const PartitionHeader& header, bool is_ipv6, const Slot& slot,
+                             const RecordValue& value, bool is_new_record, TimePoint now) = 0;
 
  protected:
   ~WriteObserver() = default;

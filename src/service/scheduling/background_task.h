@@ -36,6 +36,9 @@ inline constexpr CpuShare kReclaiming{100, 40};
 /// Replaces both near the memory limit. It outpaces the inserts that make tables grow.
 inline constexpr CpuShare kUrgentReclaiming{300, 75};
 inline constexpr CpuShare kScan{5, 20, 100};
+/// Records are lost if the exporter's reads fall behind.
+inline constexpr CpuShare kFlowLog{50, 40, 100};
+inline constexpr CpuShare kInterimRecords{5, 10};
 /// A policy sweep for which a load waits, and one for which nothing does.
 inline constexpr CpuShare kPolicyLoad{5, 5, 33};
 inline constexpr CpuShare kRevalidation{5, 2};

@@ -1,6 +1,7 @@
 #include "simulation/random/random_run.h"
 
 #include "simulation/random/fault_injector.h"
+#include "simulation/random/flow_log_workload.h"
 #include "simulation/random/fragment_workload.h"
 
 namespace flowring::simulation {
@@ -152,7 +153,7 @@ void supervise_cluster(Simulation& simulation) {
 }  // namespace
 
 void run_random_simulation(Environment& environment, bool has_embedded_clients,
-                           bool has_failure_domains) {
+                           bool has_failure_domains, bool has_flow_log) {
   Random& random = environment.random;
   const auto profile =
       static_cast<Profile>(random.draw_element(std::array{0, 1, 1, 2, 2, 2, 3, 3, 3, 3, 3}));
@@ -181,6 +182,12 @@ void run_random_simulation(Environment& environment, bool has_embedded_clients,
   simulation.cluster.store.max_latency = random.draw_element(std::array{200us, 2000us, 8000us});
   const TimePoint idle_end_time =
       has_idle_connections ? open_idle_connections(simulation) : TimePoint();
+  std::optional<FlowLogWorkload> flow_log_workload;
+  if (has_flow_log) {
+    flow_log_workload.emplace(simulation,
+                              FlowLogWorkload::Faults{profile != Profile::kRebalancing,
+                                                      profile >= Profile::kFailoverRaces});
+  }
   Workload workload(simulation, profile == Profile::kFailoverRaces);
   FragmentWorkload fragment_workload(simulation, random.draw_element(std::array{0, 0, 1, 4}));
   FaultInjector faults(simulation, workload);
@@ -212,8 +219,14 @@ void run_random_simulation(Environment& environment, bool has_embedded_clients,
   simulation.wait_until_recovered();
   workload.stop_traffic();
   fragment_workload.stop_traffic();
+  if (flow_log_workload) {
+    flow_log_workload->stop_traffic();
+  }
   environment.run_for(std::max(idle_end_time - environment.get_time(), Duration()));
   simulation.finish_run();
+  if (flow_log_workload) {
+    flow_log_workload->check_records();
+  }
 }
 
 }  // namespace flowring::simulation

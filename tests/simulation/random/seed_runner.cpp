@@ -13,7 +13,8 @@ constexpr std::uint64_t kProgressInterval = 10'000;
 /// Returns the error message, or an empty string.
 std::string run_seed(Environment& environment, const SeedOptions& options) {
   try {
-    run_random_simulation(environment, options.has_embedded_clients, options.has_failure_domains);
+    run_random_simulation(environment, options.has_embedded_clients, options.has_failure_domains,
+                          options.has_flow_log);
     return {};
   } catch (const std::exception& error) {
     return fmt::format("{} (at {:.3f} ms)", error.what(), to_milliseconds(environment.get_time()));

@@ -15,6 +15,8 @@ struct SeedOptions {
   bool has_embedded_clients = false;
   /// The hosts are in failure domains, which fail as a whole.
   bool has_failure_domains = false;
+  /// Exporters read the flow log, and restart or crash.
+  bool has_flow_log = false;
 };
 
 struct SeedResults {

@@ -62,6 +62,16 @@ TEST(RandomSeedTest, fixed_seeds_pass_with_failure_domains) {
   EXPECT_GT(results.probe_counts["domain_isolation"], 0);
 }
 
+TEST(RandomSeedTest, fixed_seeds_pass_with_exporters) {
+  SeedResults results =
+      run_seeds({.seed_count = kSeedCount / 4, .job_count = 2, .has_flow_log = true});
+  EXPECT_THAT(results.failures, testing::IsEmpty());
+  for (const char* name : {"exporter_crash", "exporter_restart", "flow_log_duplicate",
+                           "flow_log_exact_tuple", "flow_log_interim", "incomplete_owner"}) {
+    EXPECT_GT(results.probe_counts[name], 0) << name;
+  }
+}
+
 TEST(RandomSeedTest, seed_determines_the_run) {
   const auto get_probe_counts = [](std::uint64_t first_seed, std::uint32_t job_count) {
     return run_seeds({.first_seed = first_seed, .seed_count = 10, .job_count = job_count})

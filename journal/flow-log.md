@@ -1,0 +1,47 @@
+# The flow log belongs to the partition's copies
+
+## Problem
+
+An operator must be able to say who talked to an address at a given time. `conntrack -E` could not: it discards events when its reader is slow or absent,
+loses those of a crashed card, and repeats some after a failover without any way to tell. The goal was one record for each connection through any single
+crash, at 2 M records a second, with no cost while nobody exports.
+
+## Where the records wait
+
+| Option | Why not |
+|---|---|
+| A queue on each card; the replica keeps a copy until the owner's exporter has it | Needs three further mechanisms: a draining card must hand its queue to someone, a replica must adopt a dead owner's queue, and a lost replica's part must be replicated again. |
+| Keep ended records in the table, as tombstones, until they are exported | A tuple's next connection would have to wait or lose its predecessor, and a stalled exporter would fill the table. |
+| Each copy derives the record from the write | Saves 120 bytes of stream for each connection, but an incomplete replica lacks the previous value, and only the owner has the time of the last packet. |
+| **A log for each partition, in each copy** | Chosen. Moves, drains, repairs and merges already carry copies, so it needs one call in the backfill and none in the controller. |
+
+The price is small batches: at 2 M a second, a partition gets 30 records a second. Each acknowledgement is therefore an item of its own, and a pass every 100 ms keeps them few.
+
+## Decisions
+
+- **The exporter pulls.** A pushing card needs a session, a window and a rewind after each reset or move. A reply that always starts at the oldest unacknowledged record
+  cannot leave a gap, so the card keeps no state and the exporter needs one number for each log.
+- **Only replicated records leave.** Otherwise the successor ends the connection again under another id. For the same reason the record and its write share a message.
+- **A log for each name,** not one log with several cursors. A shared log either lets a forgotten name stall the others, or must discard records that may be in flight, which cannot be counted exactly.
+- **The owner discards the newest record,** and replicates the count with the write. So the count survives a crash, and replicas decide nothing.
+- **The buffer follows the record limit.** A fixed million records for each card would take 6 GB on a host with 30 small cards, merely because an exporter is gone.
+- **`record_id` is the flow id and a serial number** that starts at a hash of the incarnation. A position would not do, because a merge must renumber: the exporter may
+  have acknowledged later positions without ever seeing a retired owner's last records.
+- **IPFIX has counts only in the end record.** Collectors add up a connection's records, and true deltas would take 32 more bytes for each connection.
+- **`conntrack -E` shares the events, not the storage.** It needs NEW and UPDATE within a millisecond and no controller, and a reader that is killed must leave nothing behind.
+  It used to guess tuple reuse from the two values, which missed, for example, a SYN on a picked-up connection. The write now says whether its record is new.
+
+## What the simulator found
+
+`simulator --flow-log` opens and deletes connections in turn on tuples of its own, so the verdicts give their exact number.
+
+6 of the first 2,000 seeds lost a record although no partition was lost. Each had two failovers in a row:
+
+1. A ends a connection. Its replica B never gets the write, and is replaced by C.
+2. The re-sent packet takes the tombstone to C ahead of the backfill (rule 9), without the record.
+3. A fails too. C merges B's copy, is complete, and never asks A.
+
+The wrong assumption was that only a backfill moves existing entries. Sending every log at the start of a repair would fix it, but with a stopped exporter that is an unpaced
+burst of the whole buffer. Now such an entry takes the records of its own flow along. Those seeds and 1,800 further runs pass.
+
+A cluster test once found 2,001 records for 2,000 connections. It was no duplicate, but an interim record: those are spread over the interval, so a short connection can get one.

@@ -1,0 +1,3 @@
+find_package(nlohmann_json REQUIRED)
+flowring_add_module(export flowring_inspect)
+target_link_libraries(flowring_export PRIVATE nlohmann_json::nlohmann_json)

@@ -1,0 +1,146 @@
+#include <gmock/gmock.h>
+
+#include "service/replication/peer_messages.h"
+#include "simulation/runtime/exporter_process.h"
+#include "simulation/scenarios/scenario.h"
+
+namespace flowring::simulation {
+namespace {
+
+class FlowLogTest : public Scenario {
+ protected:
+  /// Registers the name in the controller's place.
+  FlowLogTest() {
+    commit_entry([&](EntryBuilder& builder) {
+      exporter_id_ = builder.get_version();
+      builder.set_flow_exporters({{"default", exporter_id_}});
+    });
+  }
+
+  ExporterProcess& start_exporter() {
+    return exporters_.emplace_back(
+        cluster_, 6000 + exporters_.size(), exporter_id_,
+        PartitionRange{0, cluster_.config.partition_count}, 1ms,
+        [this](const FlowRecord& record) { serial_numbers_.push_back(record.serial_number); });
+  }
+
+  void end_connection() {
+    open_connection();
+    EXPECT_EQ(decide_packet(kDelete), kAcceptEstablished);
+  }
+
+  /// Returns the number of records once the exporters have had time to read them.
+  std::size_t count_exported_records() {
+    environment_.run_for(250ms);
+    return serial_numbers_.size();
+  }
+
+  static FlowLogStatistics get_statistics(const ServiceProcess& card) {
+    return card.get_card().get_statistics().flow_logs.at(0);
+  }
+
+  ExporterId exporter_id_ = 0;
+  std::deque<ExporterProcess> exporters_;
+  std::vector<std::uint64_t> serial_numbers_;
+};
+
+TEST_F(FlowLogTest, record_outlasts_both_of_its_first_cards) {
+  end_connection();
+  crash_and_repair(a_, c_);
+  ASSERT_TRUE(environment_.run_until([&] { return has_complete_copy(c_); }, 1s));
+  commit_step(StepKind::kMarkComplete, c_);
+  crash_and_repair(b_, d_);
+  start_exporter();
+  EXPECT_EQ(count_exported_records(), 1);
+}
+
+TEST_F(FlowLogTest, end_that_the_replica_lacks_is_exported_only_by_the_successor) {
+  start_exporter();
+  open_connection();
+  cut_data(a_, b_);
+  const std::uint32_t deletion = submit_packet(kDelete);
+  environment_.run_for(150ms);
+  EXPECT_EQ(get_statistics(a_).buffered_record_count, 1);
+  EXPECT_EQ(serial_numbers_.size(), 0);
+  crash_and_repair(a_, c_);
+  EXPECT_EQ(wait_for_verdict(deletion), kAcceptEstablished);
+  EXPECT_EQ(count_exported_records(), 1);
+}
+
+TEST_F(FlowLogTest, merge_brings_the_records_of_a_retired_copy) {
+  end_connection();
+  cut_data(b_, c_);
+  commit_repair(a_, c_);
+  crash_and_repair(b_, d_);
+  start_exporter();
+  EXPECT_EQ(count_exported_records(), 1);
+}
+
+TEST_F(FlowLogTest, record_precedes_a_resent_deletion_to_the_new_replica) {
+  open_connection();
+  cut_data(a_, b_);
+  const std::uint32_t deletion = submit_packet(kDelete);
+  cut_data(c_, a_);  // The request for the backfill does not arrive.
+  commit_repair(b_, c_);
+  EXPECT_TRUE(stays_pending(deletion));
+  crash_and_repair(a_, d_);
+  start_exporter();
+  EXPECT_EQ(count_exported_records(), 1);
+}
+
+TEST_F(FlowLogTest, lost_records_are_counted_exactly_across_a_failover) {
+  commit_entry([&](EntryBuilder& builder) {
+    builder.set_settings(
+        apply_setting_values(cluster_.config.settings, {{"flow_log_buffer_kib", "1"}}));
+  });
+  for (int count = 0; count < 20; ++count) {
+    end_connection();
+  }
+  crash_and_repair(a_, c_);
+  start_exporter();
+  EXPECT_EQ(count_exported_records(), 1024 / sizeof(FlowRecord));
+  EXPECT_EQ(get_statistics(b_).lost_record_count, 20 - serial_numbers_.size());
+}
+
+TEST_F(FlowLogTest, second_process_waits_until_the_first_has_crashed) {
+  ExporterProcess& first = start_exporter();
+  environment_.run_for(50ms);
+  const ExporterProcess& second = start_exporter();
+  end_connection();
+  EXPECT_EQ(count_exported_records(), 1);
+  EXPECT_TRUE(second.is_standby());
+  EXPECT_FALSE(first.is_standby());
+  first.crash_process(false);
+  end_connection();
+  environment_.run_for(4s);
+  EXPECT_EQ(count_exported_records(), 2);
+}
+
+/// A crash can come between any two messages.
+TEST_F(FlowLogTest, end_record_and_its_write_share_a_message) {
+  std::size_t full_message_count = 0;
+  const auto previous_observer = network_.observe_message;
+  network_.observe_message = [&](const Process& sender, const Process& receiver, ByteSpan message) {
+    previous_observer(sender, receiver, message);
+    constexpr std::size_t kItemSize = sizeof(FlowLogItem) + sizeof(FlowRecord);
+    if (ByteReader(message).read_value<MessageHeader>()->type == MessageType::kStreamData &&
+        message.size() > kMaxMessageSize * 7 / 8) {
+      ++full_message_count;
+      EXPECT_NE(ByteReader(message.last(kItemSize)).read_value<ItemHeader>()->type,
+                ItemType::kFlowLog);
+    }
+  };
+  std::vector<Flow*> flows(600);
+  std::ranges::generate(flows, [&] { return &add_flow_to_partition(); });
+  for (const Packet& packet : {kSyn, kDelete}) {
+    for (Flow* flow : flows) {
+      simulation_.clients.submit_packet(*flow, packet, kFirstIngress);
+    }
+    simulation_.wait_for_results();
+  }
+  network_.observe_message = previous_observer;
+  EXPECT_GT(full_message_count, 3);
+}
+
+}  // namespace
+}  // namespace flowring::simulation
