@@ -62,6 +62,8 @@ def create_parser() -> argparse.ArgumentParser:
     add_argument("--flood-kind", dest="flood_kinds", nargs="+", choices=FLOOD_NAMES,
                  default=["spoofed"], metavar="KIND[+FAULT]",
                  help=f"{', '.join(FLOOD_KINDS)}; the first runs at each rate, others at the last")
+    add_argument("--flood-client-rate", type=parse_count, default=2000,
+                 help="real clients of the flooded servers a second; 0 for a build without them")
     add_argument("--fault", dest="faults", nargs="+", choices=FAULTS, default=[],
                  help="card changes, each during one more flood; restart follows kill")
     add_argument("--variant-duration", dest="variant_duration_s", type=float,

@@ -1,5 +1,7 @@
 # Fair admission near the unconfirmed quota
 
+A destination is now judged by [port first](refusal-scopes.md), and its real TCP clients [can pass](syn-challenges.md).
+
 ## Problem
 
 A flood of 10 M SYN/s holds 100 to 200 M half-open records. A quota keeps them out of the room of

@@ -32,6 +32,7 @@ class Options:
     peak_rate: float | None
     flood_rates: Sequence[float] | None
     flood_kinds: Sequence[str]
+    flood_client_rate: float
     faults: Sequence[str]
     variant_duration_s: float | None
     seed: int

@@ -17,6 +17,7 @@ from .status_recorder import StatusRecorder, fetch_status
 # The fields KIND and IPV6_FRACTION of `flowring generate --flood-stage`.
 FLOOD_KINDS = {
     "spoofed": "spoofed,0", "few-sources": "few-sources,0", "udp": "udp,0", "ipv6": "spoofed,1",
+    "repeated": "repeated,0",
 }
 
 
@@ -88,10 +89,13 @@ def measure_floods(options: Options) -> Result:
     stages = plan_stages(options, benchmark.scale_factor)
     recorder = StatusRecorder(lambda cluster, _: inject_faults(cluster, stages))
     default_warm_up_s = 130 if options.is_full else 15
+    arguments = [stage.format_argument() for stage in stages]
+    if options.flood_client_rate:
+        arguments.append(f"--flood-client-rate={round(options.flood_client_rate)}")
     report = benchmark.measure_load(Load(
         rate=choose_rate(benchmark, 0.7), duration_s=list_start_times(stages)[-1],
         warm_up_s=default_warm_up_s if options.warm_up_s is None else options.warm_up_s,
-        profile_arguments=[stage.format_argument() for stage in stages],
+        profile_arguments=arguments,
         observe_cluster=recorder.record_samples)).report
     report["status_samples"] = recorder.samples
     results = report["flood_stages"]
@@ -103,6 +107,11 @@ def measure_floods(options: Options) -> Result:
         print(f"{stage.format_name()}: {latency} us; refused "
               f"{result['refused_flood_count'] / max(flood_count, 1):.1%} of the flood and "
               f"{result['refused_connection_count']} other connections")
+        if result.get("flood_client_count"):
+            print(f"  {result['connected_flood_client_share']:.2%} of "
+                  f"{result['flood_client_count']} real clients connected within 3 s, half of "
+                  f"those within {result['connect_time_us']['p50'] / 1000:.0f} ms; "
+                  f"{result['challenge_count'] / result['duration_s']:.0f} challenges/s")
         recorder.print_balance(start_s, start_s + stage.duration_s)
     print(f"{recorder.suspicion_count} suspicions")
     p99_us = [result["saved_latency_us"]["p99"] for result in results]

@@ -119,6 +119,10 @@ int run_benchmark(int argument_count, char** arguments) {
   app.add_option("--packet-rate", options.packet_rate, "For each simulated second");
   app.add_option("--packets-per-connection", options.packets_per_connection);
   app.add_option("--ipv6-fraction", options.ipv6_fraction);
+  app.add_option("--syn-flood-rate", options.flood_rate);
+  app.add_option("--flood-kind", options.flood_kind)
+      ->transform(CLI::CheckedTransformer(std::map<std::string, FloodKind>{
+          {"spoofed", FloodKind::kSpoofed}, {"repeated", FloodKind::kRepeated}}));
   app.add_option("--burst", options.burst_size);
   app.add_option("--duration", options.duration_s, "Simulated seconds");
   app.add_option("--interval", interval_s, "Simulated seconds for each line of output");

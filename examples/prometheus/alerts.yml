@@ -119,6 +119,12 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "A service card's quota of half-open records is nearly full."}
 
+      - alert: FlowringSynFlood
+        expr: max by (job) (flowring_health_problem{kind="syn_flood"})
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "A flooded server's clients must prove their addresses."}
+
       - alert: FlowringHotConnection
         expr: max by (job) (flowring_health_problem{kind="hot_connection"})
         for: 5m

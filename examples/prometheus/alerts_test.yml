@@ -51,6 +51,8 @@ tests:
         values: _x11 1+0x20
       - series: flowring_health_problem{kind="quota_nearly_full"}
         values: _x11 1+0x20
+      - series: flowring_health_problem{kind="syn_flood"}
+        values: _x11 1+0x20
       - series: flowring_health_problem{kind="hot_connection"}
         values: _x11 1+0x20
       - series: flowring_health_problem{kind="bridge_down",bridge="edge"}
@@ -137,6 +139,11 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning}
             exp_annotations: {summary: "A service card's quota of half-open records is nearly full."}
+      - alertname: FlowringSynFlood
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "A flooded server's clients must prove their addresses."}
       - alertname: FlowringHotConnection
         eval_time: 25m
         exp_alerts:

@@ -135,6 +135,13 @@ class Client {
   /// Until then, results have the to_plain_verdict().
   void enable_replies();
 
+  /// Returns the acknowledgement number of the SYN-ACK that answers `syn` if is_challenge() is true
+  /// of its verdict. The SYN-ACK goes straight back, without submit().
+  std::uint32_t compute_syn_cookie(const Ipv4Descriptor& syn) const;
+  std::uint32_t compute_syn_cookie(const Ipv6Descriptor& syn) const;
+  /// Returns nothing if `syn` is not a TCP SYN.
+  std::optional<std::uint32_t> compute_syn_cookie(const RawFrame& syn) const;
+
   /// Transmits the submitted packets. poll() and wait() also do. After a gap of over half
   /// `max_hold_ms`, each may wait for one round trip, for at most `suspicion_timeout_ms`.
   void flush();

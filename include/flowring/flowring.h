@@ -128,6 +128,15 @@ void flowring_set_checksum_mode(flowring_client* client, enum flowring_checksum_
 
 /* Declares that the program answers a packet's sender when its verdict asks for that. */
 void flowring_enable_replies(flowring_client* client);
+/* Returns 1 for the refusal of a SYN that is to be answered with a SYN-ACK, otherwise 0. */
+int flowring_is_challenge(uint8_t verdict);
+/* These return the acknowledgement number of that SYN-ACK. */
+uint32_t flowring_compute_ipv4_cookie(const flowring_client* client,
+                                      const flowring_ipv4_descriptor* syn);
+uint32_t flowring_compute_ipv6_cookie(const flowring_client* client,
+                                      const flowring_ipv6_descriptor* syn);
+/* As those, but returns -1 if `syn` is not a TCP SYN. */
+int64_t flowring_compute_frame_cookie(const flowring_client* client, const flowring_frame* syn);
 
 /* Transmits the submitted packets and waits up to `timeout_ns`, which may be 0, for a result.
  * Returns the number of results written, or -1. */

@@ -51,7 +51,19 @@ constexpr std::uint8_t get_reject_code(Verdict verdict) {
   return static_cast<unsigned>(verdict) & 0x1FU;
 }
 
+/// A challenge is the refusal of a SYN that the client should answer with a SYN-ACK. It too needs
+/// Client::enable_replies().
+constexpr Verdict make_challenge(Reason reason) {
+  return static_cast<Verdict>(0x50U | static_cast<unsigned>(reason));
+}
+constexpr bool is_challenge(Verdict verdict) {
+  return (static_cast<unsigned>(verdict) & 0xF0U) == 0x50U;
+}
+
 constexpr Action get_action(Verdict verdict) {
+  if (is_challenge(verdict)) {
+    return Action::kRefused;
+  }
   return is_rejection(verdict) ? Action::kDrop
                                : static_cast<Action>(static_cast<unsigned>(verdict) >> 4U);
 }

@@ -92,7 +92,9 @@ void add_enum_option(CLI::App& command, const std::string& name, Enum& value,
       ->default_str(names.front());
 }
 
-std::vector<std::string> list_flood_kinds() { return {"spoofed", "few-sources", "udp"}; }
+std::vector<std::string> list_flood_kinds() {
+  return {"spoofed", "few-sources", "udp", "repeated"};
+}
 
 void add_flood_stage_option(CLI::App& command, GeneratorOptions& options) {
   using Fields = std::tuple<double, std::string, std::string, double>;
@@ -145,6 +147,8 @@ void add_workload_options(CLI::App& command, GeneratorOptions& options) {
                   "The flood's packets");
   command.add_option("--flood-ipv6-fraction", options.flood_ipv6_fraction,
                      "IPv6 share of the flood");
+  add_count_option(command, "--flood-client-rate", options.flood_client_rate,
+                   "Real TCP clients of the flooded servers a second");
   command.add_option("--warm-up", options.warm_up_s, "Seconds of load before the measurement");
   command.add_option("--duration", options.duration_s, "Seconds of measured load");
   add_count_option(command, "--max-new-connections", options.max_new_connection_count,
@@ -173,7 +177,8 @@ void add_worker_options(CLI::App& command, GeneratorOptions& options) {
   command.add_option("--timeline-interval", options.timeline_interval_s,
                      "Seconds for each entry of the JSON timeline");
   command.add_option("--history", options.history_path, "Write each packet and its verdict")
-      ->type_name("FILE");
+      ->type_name("FILE")
+      ->excludes("--flood-client-rate");
   add_count_option(command, "--history-sample", options.history_sample_period,
                    "Limit the history to one connection in this many");
 }

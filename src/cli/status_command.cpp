@@ -62,7 +62,8 @@ void print_bridges(const std::vector<bridge::BridgeReport>& reports) {
       }
       rows.push_back({report.name, report.state, std::to_string(report.pid), name, link,
                       std::to_string(counts["forwarded"]),
-                      std::to_string(counts["dropped"] + counts["rejected"] + counts["not_ip"]),
+                      std::to_string(counts["dropped"] + counts["rejected"] + counts["challenged"] +
+                                     counts["not_ip"]),
                       std::to_string(lost_count)});
     }
   }

@@ -1,5 +1,6 @@
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <cstddef>
 #include <exception>
 #include <stdexcept>
@@ -169,6 +170,26 @@ void flowring_set_checksum_mode(flowring_client* client, flowring_checksum_mode 
 }
 
 void flowring_enable_replies(flowring_client* client) { client->enable_replies(); }
+
+int flowring_is_challenge(uint8_t verdict) {
+  return flowring::is_challenge(flowring::Verdict{verdict}) ? 1 : 0;
+}
+
+uint32_t flowring_compute_ipv4_cookie(const flowring_client* client,
+                                      const flowring_ipv4_descriptor* syn) {
+  return client->compute_syn_cookie(std::bit_cast<flowring::Ipv4Descriptor>(*syn));
+}
+
+uint32_t flowring_compute_ipv6_cookie(const flowring_client* client,
+                                      const flowring_ipv6_descriptor* syn) {
+  return client->compute_syn_cookie(std::bit_cast<flowring::Ipv6Descriptor>(*syn));
+}
+
+int64_t flowring_compute_frame_cookie(const flowring_client* client, const flowring_frame* syn) {
+  const std::optional<std::uint32_t> cookie =
+      client->compute_syn_cookie(flowring::convert_frame(*syn));
+  return cookie ? std::int64_t{*cookie} : -1;
+}
 
 ptrdiff_t flowring_poll_results(flowring_client* client, flowring_result* results, size_t capacity,
                                 int64_t timeout_ns) {

@@ -11,6 +11,7 @@
 
 #include <fmt/core.h>
 
+#include "client/challenge_builder.h"
 #include "client/client_config.h"
 #include "client/client_core.h"
 #include "client/client_transport.h"
@@ -72,7 +73,8 @@ class Client::Implementation {
               make_embedded_config(transport_config, steering), transport_config.node_id,
               make_identity(config)},
              transport),
-        duty_cycle(transport, core, {.has_dedicated_core = options.has_dedicated_core}) {}
+        duty_cycle(transport, core, {.has_dedicated_core = options.has_dedicated_core}),
+        challenges(derive_hash_key(transport_config.cluster_key)) {}
 
   std::optional<EmbeddedCardConfig> make_embedded_config(const TransportConfig& transport_config,
                                                          Steering steering) const {
@@ -160,6 +162,7 @@ class Client::Implementation {
   Transport transport;
   ClientCore core;
   DutyCycle duty_cycle;
+  ChallengeBuilder challenges;
   FrameSubmitter frames{core};
   SubmissionClock submission_clock;
   /// Index 0, and those that register_device_path() has returned. `core` also has the failed ones.
@@ -285,6 +288,22 @@ ChecksumMode Client::get_checksum_mode() const {
 }
 
 void Client::enable_replies() { implementation_->core.enable_replies(); }
+
+std::uint32_t Client::compute_syn_cookie(const Ipv4Descriptor& syn) const {
+  return implementation_->challenges.compute_cookie(syn);
+}
+
+std::uint32_t Client::compute_syn_cookie(const Ipv6Descriptor& syn) const {
+  return implementation_->challenges.compute_cookie(syn);
+}
+
+std::optional<std::uint32_t> Client::compute_syn_cookie(const RawFrame& syn) const {
+  return implementation_->challenges.compute_cookie(
+      parse_packet({.link_type = syn.link_type,
+                    .bytes = syn.bytes,
+                    .original_length = syn.original_length,
+                    .zone = syn.zone}));
+}
 
 void Client::flush() { implementation_->run_duty_cycle(); }
 

@@ -31,6 +31,11 @@ struct Settings {
   Timeouts timeouts;
   std::uint32_t unconfirmed_quota_percent = 33;
   std::uint32_t overload_queue_length = 64;
+  std::uint32_t max_challenge_rate = 10'000'000;
+  /// 0 keeps a flood that repeats its SYNs from taking any of the quota's reserve, but clients that
+  /// get no challenge then cannot connect. Set it only if every client of the library sends
+  /// replies. See journal/syn-challenges.md.
+  std::uint32_t admit_retransmitted_syns = 1;
   std::uint32_t max_load_shift_percent = 9;
   std::uint32_t min_slowdown_percent = 55;
   std::uint32_t virtual_node_count = 32;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <bit>
 #include <cstdint>
 #include <cstring>
 #include <span>
@@ -12,6 +13,11 @@
 namespace flowring {
 
 using HashKey = std::array<std::uint8_t, 16>;
+
+/// Returns a key for the use that `label` names. It differs from those of FlowHasher.
+inline __m128i derive_cipher_key(const HashKey& hash_key, std::uint64_t label) {
+  return Aes128(std::bit_cast<__m128i>(hash_key)).encrypt_block(make_block(label, label));
+}
 
 /// Orders the endpoints of descriptors, and converts between their keys and FlowIds. Immutable and
 /// thread-safe. See journal/flow-ids.md.

@@ -132,6 +132,7 @@ class ServiceCard::Implementation final : public MemberAgent::Listener {
     sampler_.fill_statistics(store_, statistics);
     executor_.get_refusal_sampler().fill_statistics(statistics);
     limiter_.fill_statistics(statistics);
+    admission_.get_challenger().fill_statistics(statistics);
     if (!statistics.is_detailed) {
       return;
     }
@@ -373,7 +374,7 @@ class ServiceCard::Implementation final : public MemberAgent::Listener {
                                   policy_,
                                   backlog_,
                                   sampler_,
-                                  admission_.get_heavy_addresses(),
+                                  admission_,
                                   fenced_cards_};
   ExpirySweeper sweeper_{state_, store_, replicator_, executor_, policy_.get_rules()};
   PolicySweeper policy_sweeper_{agent_, store_, replicator_, executor_, policy_};

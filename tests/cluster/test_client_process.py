@@ -11,13 +11,17 @@ from cluster import COMMAND_TIMEOUT_S, EXECUTABLE, REPOSITORY_DIRECTORY, wait_un
 LIBRARY_DIRECTORY = EXECUTABLE.parent / "src/client"
 
 
-@pytest.fixture
-def program(tmp_path):
-    path = tmp_path / "lifecycle_client"
-    subprocess.run(["cc", Path(__file__).with_name("lifecycle_client.c"), "-o", path,
+def compile_program(name, output_directory):
+    path = output_directory / name
+    subprocess.run(["cc", Path(__file__).with_name(f"{name}.c"), "-o", path,
                     f"-I{REPOSITORY_DIRECTORY}/include", f"-L{LIBRARY_DIRECTORY}", "-lflowring",
                     f"-Wl,-rpath,{LIBRARY_DIRECTORY}"], check=True)
     return path
+
+
+@pytest.fixture
+def program(tmp_path):
+    return compile_program("lifecycle_client", tmp_path)
 
 
 @pytest.mark.parametrize(("transport", "steering", "scenario"), [

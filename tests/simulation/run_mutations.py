@@ -387,6 +387,15 @@ MUTATIONS = {
     "domain_backup": Edit(
         "controller/placement/backup_steps.cpp", "< get_node_separation(survivor);",
         "< std::min(get_node_separation(survivor), Separation::kOtherHost);"),
+    "syn_cookie": Edit(
+        "service/admission/syn_challenger.cpp",
+        "sequence == cookies_.compute_cookie(id, is_reversed)",
+        "sequence != 0 || is_reversed"),
+    "retransmission_interval": Edit(
+        "service/admission/syn_challenger.cpp", "match->age < kMinRetransmissionInterval",
+        "match->age < -kMinRetransmissionInterval"),
+    "challenge_rate": Edit("service/admission/syn_challenger.cpp", "--token_count_;", ""),
+    "reply_opt_in": Edit("client/client_core.cpp", "&& !sends_replies_", "&& false"),
 }
 
 

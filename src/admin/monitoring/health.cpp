@@ -118,6 +118,26 @@ void check_verdicts(const ClusterStatus& status, Problems& problems) {
   }
 }
 
+void check_syn_flood(const ClusterStatus& status, Problems& problems) {
+  const auto sum_gauge = [&](const std::string& name) {
+    std::uint64_t count = 0;
+    for (const MemberStatus& card : status.service_cards) {
+      count += card.member.is_reachable() ? card.get_gauge(name) : 0;
+    }
+    return count;
+  };
+  const std::uint64_t challenge_count = sum_gauge("recent_syn_challenge_count");
+  const std::uint64_t cookie_count = sum_gauge("recent_cookie_admission_count");
+  const std::uint64_t retransmission_count = sum_gauge("recent_retransmission_admission_count");
+  if (challenge_count + cookie_count + retransmission_count == 0) return;
+  problems.push_back(
+      {kWarning, "syn_flood",
+       fmt::format("SYN flood: in the last {} s, {} SYNs were challenged, and {} connections were "
+                   "admitted by their cookie and {} by a retransmitted SYN",
+                   kRecentDuration.count(), fmt::group_digits(challenge_count),
+                   fmt::group_digits(cookie_count), fmt::group_digits(retransmission_count))});
+}
+
 void check_partitions(const ClusterStatus& status, Problems& problems) {
   std::uint64_t lost_count = 0;
   for (const ClusterEvent& event : status.events) {
@@ -274,6 +294,7 @@ Health assess_health(const ClusterStatus& status, std::span<const bridge::Bridge
   Problems problems;
   check_control_plane(status, problems);
   check_verdicts(status, problems);
+  check_syn_flood(status, problems);
   check_partitions(status, problems);
   check_occupancy(status, compute_table_percent, "table_nearly_full", "the table", problems);
   check_occupancy(status, compute_quota_percent, "quota_nearly_full",

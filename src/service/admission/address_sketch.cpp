@@ -16,16 +16,12 @@ constexpr int kSlowDecayShift = 7;
 /// After a longer time without use, the sketch restarts from zero.
 constexpr Duration kMaxIdleDuration = std::chrono::seconds(4);
 
-/// Separates the sketch's key from those that FlowHasher derives.
 constexpr std::uint64_t kKeyLabel = 0x736B65746368;
-
-__m128i derive_key(const HashKey& hash_key) {
-  return Aes128(std::bit_cast<__m128i>(hash_key)).encrypt_block(make_block(kKeyLabel, kKeyLabel));
-}
 
 }  // namespace
 
-AddressSketch::AddressSketch(const HashKey& hash_key) : cipher_(derive_key(hash_key)) {}
+AddressSketch::AddressSketch(const HashKey& hash_key)
+    : cipher_(derive_cipher_key(hash_key, kKeyLabel)) {}
 
 AddressSketch::CounterIndexes AddressSketch::hash_key(SketchKey key) const {
   // In a register: a load of four 16-bit stores would wait for every earlier store.

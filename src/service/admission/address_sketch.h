@@ -39,14 +39,14 @@ struct SketchKey {
 
 /// `is_reversed`: the high endpoint of `key` opened the connection.
 template <typename Address>
-SketchKey make_sketch_key(const FlowKey<Address>& key, bool is_reversed, Scope scope) {
-  const std::size_t endpoint_index = is_reversed == (scope == Scope::kSource) ? 1 : 0;
+[[gnu::always_inline]] inline SketchKey make_sketch_key(const FlowKey<Address>& key,
+                                                        bool is_reversed, Scope scope) {
+  const bool is_high = is_reversed == (scope == Scope::kSource);
   const std::array addresses{&key.low_address, &key.high_address};
   const std::array<std::uint64_t, 2> ports{key.low_port, key.high_port};
   std::conditional_t<sizeof(Address) == 4, std::uint32_t, std::uint64_t> prefix = 0;
-  std::memcpy(&prefix, addresses[endpoint_index]->data(), sizeof prefix);
-  const std::uint64_t service =
-      scope == Scope::kService ? ports[endpoint_index] << 8U | key.protocol : 0;
+  std::memcpy(&prefix, addresses[is_high]->data(), sizeof prefix);
+  const std::uint64_t service = scope == Scope::kService ? ports[is_high] << 8U | key.protocol : 0;
   return {prefix, service << 32U | std::uint64_t{key.zone} << 16U | sizeof(Address) << 8U |
                       static_cast<std::uint64_t>(scope)};
 }
@@ -91,6 +91,7 @@ class AddressSketch {
   /// Starts loading the counters of each scope. They need not be allocated.
   template <typename Address>
   [[gnu::noinline]] void prefetch_counters(const FlowKey<Address>& key, bool is_reversed) const {
+#pragma GCC unroll 3
     for (const Scope scope : kScopes) {
       for (const std::uint16_t index : hash_key(make_sketch_key(key, is_reversed, scope))) {
         prefetch_line(std::bit_cast<const void*>(std::bit_cast<std::uintptr_t>(counters_.data()) +

@@ -69,6 +69,7 @@ void AdmissionControl::update_capacity(std::span<const Member> members,
                                        TimePoint now) {
   reduce_capacity(now);
   record_limit_ = record_limit;
+  partition_count_ = partition_count;
   const auto card_count = std::ranges::count_if(members, [](const Member& member) {
     return member.role == MemberRole::kServiceCard && member.state != MemberState::kDead;
   });
@@ -179,6 +180,53 @@ std::array<AdmissionControl::Limit, 2> AdmissionControl::compute_attempt_limits(
              : std::array{table_limit, quota_limit};
 }
 
+void AdmissionControl::record_limit_refusal(Reason reason, TimePoint now) {
+  full_check_end_time_ = now + kFullCheckDuration;
+  if (reason == Reason::kOverload) {
+    backlog_.record_refusal(now);
+  }
+}
+
+// The sketch reacts at once, but its counts decay long before some records expire.
+std::optional<Reason> AdmissionControl::check_address(const SketchKey& address, Limit limit,
+                                                      std::span<const Limit> attempt_limits,
+                                                      const Occupancy& occupancy, TimePoint now) {
+  if (sketch_.has_reached_count(sketch_.hash_key(address), limit.address_count)) {
+    record_limit_refusal(limit.reason, now);
+    return limit.reason;
+  }
+  for (const auto [max_count, reason] : attempt_limits) {
+    const bool includes_resets = reason != Reason::kUnconfirmedQuota;
+    if (max_count != INT64_MAX &&
+        source_sample_.estimate_attempt_share(address, includes_resets, now) *
+                static_cast<double>(occupancy.owned_record_count) >=
+            std::max(static_cast<double>(max_count), 1.0)) {
+      return reason;
+    }
+  }
+  return std::nullopt;
+}
+
+bool AdmissionControl::count_proof(const SketchKey& key, SynProof proof, int weight, Limit limit,
+                                   const Occupancy& occupancy) {
+  const std::int64_t max_count = limit.address_count != INT64_MAX
+                                     ? limit.address_count
+                                     : static_cast<std::int64_t>(overload_heavy_count_);
+  const AddressSketch::CounterIndexes indexes = sketch_.hash_key(key);
+  if (sketch_.has_reached_count(indexes, max_count) ||
+      (proof == SynProof::kRetransmission && !has_room_for_retransmissions(occupancy))) {
+    return false;
+  }
+  sketch_.add_count(indexes, weight, has_ample_room_);
+  return true;
+}
+
+bool AdmissionControl::has_room_for_retransmissions(const Occupancy& occupancy) const {
+  return get_quota_room(occupancy) > quota_ / kRetransmissionRoomDivisor &&
+         (!is_nearly_full(occupancy) ||
+          compute_failover_room(occupancy) > static_cast<double>(capacity_) / kNearlyFullDivisor);
+}
+
 bool AdmissionControl::check_held_records(const SketchKey& source, const Occupancy& occupancy,
                                           TimePoint now) {
   const auto record_count = static_cast<double>(occupancy.owned_record_count);
@@ -207,6 +255,9 @@ AdmissionControl::Limit AdmissionControl::compute_limit(const Occupancy& occupan
   const std::int64_t room = std::min(quota_room, get_table_room(occupancy));
   has_ample_room_ = room * kCountingRoomDivisor > quota_;
   if (has_ample_room_) [[likely]] {
+    if (sample_period_ == 0 && is_nearly_full(occupancy)) [[unlikely]] {
+      sample_period_ = overload_sample_period_;  // For check_proof().
+    }
     return limit;
   }
   sample_period_ = 1;

@@ -12,8 +12,11 @@
 #include "service/admission/backlog_monitor.h"
 #include "service/admission/heavy_address_cache.h"
 #include "service/admission/source_sample.h"
+#include "service/admission/syn_challenger.h"
 
 namespace flowring {
+
+inline constexpr Verdict kAdmitted = make_verdict(Action::kAccept, Reason::kNew);
 
 /// What a card holds when it decides on a new connection.
 struct Occupancy {
@@ -39,6 +42,7 @@ class AdmissionControl {
       : settings_(settings),
         backlog_(backlog),
         sketch_(hash_key),
+        challenger_(hash_key, settings),
         source_sample_(std::move(read_random_source)) {}
 
   /// Derives the cluster's capacity, of which the quota is a share. Call it when members change.
@@ -46,14 +50,18 @@ class AdmissionControl {
   void update_capacity(std::span<const Member> members, std::uint32_t partition_count,
                        std::uint64_t record_limit, TimePoint now);
 
-  /// Returns why `request` must not create an unconfirmed record, or counts it as admitted.
+  /// Returns kAdmitted, and counts the connection, if `request` may create an unconfirmed record.
+  /// Otherwise returns a refusal or a challenge. Requires that the policy accepts `request`.
   template <typename Address>
-  std::optional<Reason> admit_connection(const Request<Address>& request,
-                                         const Occupancy& occupancy, TimePoint now) {
+  Verdict admit_connection(const Request<Address>& request, const Occupancy& occupancy,
+                           TimePoint now) {
+    if (const std::optional<Verdict> verdict = check_cached_syn(request, now)) [[unlikely]] {
+      return *verdict;
+    }
     const Limit limit = compute_limit(occupancy, now);
     unchecked_count_ = 0;
     if (is_source_over_limit(request, occupancy, now)) [[unlikely]] {
-      return Reason::kTableFull;
+      return make_verdict(Action::kRefused, Reason::kTableFull);
     }
     const int weight = get_sample_weight(request.id.get_hash());
     if (weight == 0 && limit.address_count > 0 && now >= full_check_end_time_ &&
@@ -62,17 +70,19 @@ class AdmissionControl {
       return check_network_share(request);
     }
     decay_counts(now);
-    if (check_heavy_addresses(request, limit, now) &&
-        !(request.is_resent() && has_room_for_resent_packets(occupancy))) {
-      full_check_end_time_ = now + kFullCheckDuration;
-      if (limit.reason == Reason::kOverload) {
-        backlog_.record_refusal(now);
-      }
-      return limit.reason;
+    const bool is_exempt = request.is_resent() && has_room_for_resent_packets(occupancy);
+    if (limit.address_count <= 0 && !is_exempt) {
+      record_limit_refusal(limit.reason, now);
+      return make_verdict(Action::kRefused, limit.reason);
     }
-    for (const Limit attempt_limit : compute_attempt_limits(occupancy, request.is_resent())) {
-      if (check_held_attempts(request, attempt_limit, occupancy, now)) {
-        return attempt_limit.reason;
+    if (const auto refusal = find_refusal(request, is_exempt ? Limit{} : limit, occupancy, now)) {
+      const bool can_prove_source = refusal->scope != Scope::kSource && !request.is_resent() &&
+                                    request.get_kind() == PacketKind::kTcpSyn;
+      const Verdict verdict = can_prove_source
+                                  ? check_proof(request, limit, refusal->reason, occupancy, now)
+                                  : make_verdict(Action::kRefused, refusal->reason);
+      if (verdict != kAdmitted) {
+        return verdict;
       }
     }
     // Only admitted connections are counted. A refused one can never be confirmed, so counting it
@@ -110,11 +120,8 @@ class AdmissionControl {
     backlog_.record_confirmation();
     if (const int weight = get_sample_weight(request.id.get_hash()); weight != 0) {
       decay_counts(now);
-      for (const Scope scope : kScopes) {
-        sketch_.add_count(
-            sketch_.hash_key(make_sketch_key(request.key, before.is_origin_reversed(), scope)),
-            -weight - weight / kCreditDivisor, has_ample_room_);
-      }
+      credit_confirmation(request, before.is_origin_reversed(), -weight - weight / kCreditDivisor,
+                          now);
     }
   }
 
@@ -128,6 +135,7 @@ class AdmissionControl {
   }
 
   const HeavyAddressCache& get_heavy_addresses() const { return heavy_addresses_; }
+  SynChallenger& get_challenger() { return challenger_; }
 
   /// Returns how many unconfirmed records the owner of `partition_count` partitions may hold.
   std::int64_t get_quota(std::uint32_t partition_count) const;
@@ -140,6 +148,9 @@ class AdmissionControl {
   static constexpr std::int64_t kReservedRoomDivisor = 8;
   /// Below this room, that includes their re-sent packets.
   static constexpr std::int64_t kResentRoomDivisor = 32;
+  /// Below this room, a retransmission is no proof: a flood that repeats its SYNs keeps its
+  /// records.
+  static constexpr std::int64_t kRetransmissionRoomDivisor = 16;
   /// A table with less room than the capacity over this divisor is nearly full.
   static constexpr std::int64_t kNearlyFullDivisor = 16;
   static constexpr Duration kFullCheckDuration = std::chrono::seconds(1);
@@ -153,6 +164,11 @@ class AdmissionControl {
   struct Limit {
     std::int64_t address_count = INT64_MAX;
     Reason reason = Reason::kOverload;
+  };
+
+  struct Refusal {
+    Scope scope;
+    Reason reason;
   };
 
   /// Half of the free records are for the replicas of other cards' connections.
@@ -179,9 +195,10 @@ class AdmissionControl {
   }
   /// A re-sent packet is exempt for the same reason.
   template <typename Address>
-  std::optional<Reason> check_network_share(const Request<Address>& request) {
-    return request.is_resent() || backlog_.admit_creation() ? std::nullopt
-                                                            : std::optional(Reason::kOverload);
+  Verdict check_network_share(const Request<Address>& request) {
+    return request.is_resent() || backlog_.admit_creation()
+               ? kAdmitted
+               : make_verdict(Action::kRefused, Reason::kOverload);
   }
   /// Counts the connections after the present one that cannot take the room below any threshold.
   void grant_unchecked_connections(const Occupancy& occupancy, TimePoint now) {
@@ -213,42 +230,85 @@ class AdmissionControl {
       }
     }
   }
-  /// Returns true if a scope of `request` satisfies `is_heavy`, and caches the first that does.
-  template <typename Address, typename Predicate>
-  bool check_addresses(const Request<Address>& request, Reason reason, TimePoint now,
-                       Predicate is_heavy) {
-    const auto check_address = [&](Scope scope) {
-      const SketchKey address = make_sketch_key(request.key, request.is_reversed(), scope);
-      if (!is_heavy(address)) {
-        return false;
+  /// Returns the key of the connections to one address that were admitted with `proof`. The proofs
+  /// follow the last Scope.
+  template <typename Address>
+  static SketchKey make_proof_key(const FlowKey<Address>& key, bool is_reversed, SynProof proof) {
+    SketchKey address = make_sketch_key(key, is_reversed, kScopes.back());
+    address.domain += static_cast<std::uint64_t>(proof);
+    return address;
+  }
+  template <typename Address>
+  [[gnu::noinline]] void credit_confirmation(const Request<Address>& request, bool is_reversed,
+                                             double count, TimePoint now) {
+    for (const Scope scope : kScopes) {
+      sketch_.add_count(sketch_.hash_key(make_sketch_key(request.key, is_reversed, scope)), count,
+                        has_ample_room_);
+    }
+    if (challenger_.is_active(now) && request.key.protocol == ip_protocol::kTcp) {
+      if (const SynProof proof = challenger_.find_admission(request.id, now);
+          proof != SynProof::kNone) {
+        sketch_.add_count(sketch_.hash_key(make_proof_key(request.key, is_reversed, proof)), count,
+                          has_ample_room_);
       }
-      heavy_addresses_.add_address(address, reason, now);
-      return true;
-    };
-    return std::ranges::any_of(kScopes, check_address);
+    }
   }
-  /// Returns true if the recent unconfirmed connections of an address have reached `limit`.
+  /// Returns the first scope of `request` that is heavy, and caches it.
   template <typename Address>
-  bool check_heavy_addresses(const Request<Address>& request, Limit limit, TimePoint now) {
-    return limit.address_count <= 0 ||
-           check_addresses(request, limit.reason, now, [&](const SketchKey& address) {
-             return sketch_.has_reached_count(sketch_.hash_key(address), limit.address_count);
-           });
+  std::optional<Refusal> find_refusal(const Request<Address>& request, Limit limit,
+                                      const Occupancy& occupancy, TimePoint now) {
+    const std::array attempt_limits = compute_attempt_limits(occupancy, request.is_resent());
+    for (const Scope scope : kScopes) {
+      const SketchKey address = make_sketch_key(request.key, request.is_reversed(), scope);
+      if (const std::optional<Reason> reason =
+              check_address(address, limit, attempt_limits, occupancy, now)) {
+        heavy_addresses_.add_address(address, *reason, now);
+        return Refusal{scope, *reason};
+      }
+    }
+    return std::nullopt;
   }
-  /// As check_heavy_addresses(), for the records that were never confirmed, of any age. The
-  /// sketch reacts at once, but its counts decay long before some records expire.
+  std::optional<Reason> check_address(const SketchKey& address, Limit limit,
+                                      std::span<const Limit> attempt_limits,
+                                      const Occupancy& occupancy, TimePoint now);
+  /// Decides a SYN whose destination is heavy for `reason`. Those with each kind of proof have the
+  /// allowance of a further address, so a flood that imitates one kind leaves the other usable.
   template <typename Address>
-  bool check_held_attempts(const Request<Address>& request, Limit limit, const Occupancy& occupancy,
-                           TimePoint now) {
-    const auto record_count = static_cast<double>(occupancy.owned_record_count);
-    const bool includes_resets = limit.reason != Reason::kUnconfirmedQuota;
-    return limit.address_count != INT64_MAX &&
-           check_addresses(request, limit.reason, now, [&](const SketchKey& address) {
-             return source_sample_.estimate_attempt_share(address, includes_resets, now) *
-                        record_count >=
-                    std::max(static_cast<double>(limit.address_count), 1.0);
-           });
+  Verdict check_proof(const Request<Address>& request, Limit limit, Reason reason,
+                      const Occupancy& occupancy, TimePoint now) {
+    challenger_.activate_challenges(
+        record_limit_, static_cast<double>(owned_partition_count_) / partition_count_, now);
+    const SynProof proof = challenger_.examine_syn(request.id, now);
+    if (proof != SynProof::kNone) {
+      const SketchKey key = make_proof_key(request.key, request.is_reversed(), proof);
+      if (count_proof(key, proof, get_sample_weight(request.id.get_hash()), limit, occupancy)) {
+        challenger_.record_admission(request.id, proof, now);
+        return kAdmitted;
+      }
+      heavy_addresses_.add_address(key, reason, now);
+    }
+    return challenger_.refuse_syn(proof, reason, now);
   }
+  /// Returns the result of check_proof() if the cache shows that it is a refusal or a challenge.
+  template <typename Address>
+  std::optional<Verdict> check_cached_syn(const Request<Address>& request, TimePoint now) {
+    const std::optional<Reason> reason = heavy_addresses_.get_reason(now);
+    if (!reason || request.get_kind() != PacketKind::kTcpSyn || !challenger_.is_active(now) ||
+        heavy_addresses_.find_heavy_scope(request).value_or(Scope::kSource) == Scope::kSource) {
+      return std::nullopt;
+    }
+    const SynProof proof = challenger_.examine_syn(request.id, now);
+    if (proof != SynProof::kNone &&
+        !heavy_addresses_.has_address(make_proof_key(request.key, request.is_reversed(), proof))) {
+      return std::nullopt;
+    }
+    return challenger_.refuse_syn(proof, *reason, now);
+  }
+  /// Adds `weight` to the count of `key`. Returns false instead if it has used its allowance.
+  bool count_proof(const SketchKey& key, SynProof proof, int weight, Limit limit,
+                   const Occupancy& occupancy);
+  void record_limit_refusal(Reason reason, TimePoint now);
+  bool has_room_for_retransmissions(const Occupancy& occupancy) const;
   bool has_room_for_resent_packets(const Occupancy& occupancy) const {
     return get_quota_room(occupancy) > quota_ / kResentRoomDivisor;
   }
@@ -257,7 +317,8 @@ class AdmissionControl {
   }
   /// Also sets `sample_period_`, `suspect_count_` and `has_ample_room_`.
   Limit compute_limit(const Occupancy& occupancy, TimePoint now);
-  /// Returns the limits of the quota and of the table for check_held_attempts(), the lower first.
+  /// Returns the limits of the quota and of the table for the records that an address holds and
+  /// that were never confirmed, the lower first.
   std::array<Limit, 2> compute_attempt_limits(const Occupancy& occupancy, bool is_resent) const;
   /// Returns how many more connections fit, both now and after another card's failure.
   double compute_failover_room(const Occupancy& occupancy) const;
@@ -285,6 +346,7 @@ class AdmissionControl {
   double target_partition_capacity_ = 0;
   TimePoint capacity_update_time_;
   std::uint64_t record_limit_ = 0;
+  std::uint32_t partition_count_ = 0;
   double mean_partition_count_ = 0;
   /// What each owned partition adds to the target of `overload_heavy_count_`.
   double partition_heavy_count_ = 0;
@@ -302,6 +364,7 @@ class AdmissionControl {
   std::int64_t inherited_count_ = 0;
   std::uint32_t owned_partition_count_ = 0;
   AddressSketch sketch_;
+  SynChallenger challenger_;
   HeavyAddressCache heavy_addresses_;
   SourceSample source_sample_;
 };

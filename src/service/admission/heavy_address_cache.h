@@ -28,18 +28,26 @@ class HeavyAddressCache {
     return now < expiry_time_ ? std::optional(reason_) : std::nullopt;
   }
 
-  /// Returns true if `request` has a cached address, is not re-sent (rule 14), and would open a TCP
-  /// or UDP connection if it had no record.
+  bool has_address(const SketchKey& address) const {
+    return addresses_[get_index(address)] == address;
+  }
+
+  /// Returns the first cached scope of `request`, if it is not re-sent (rule 14), and would open a
+  /// TCP or UDP connection if it had no record.
   template <typename Address>
-  bool matches_request(const Request<Address>& request) const {
-    const auto has_address = [&](Scope scope) {
-      const SketchKey address = make_sketch_key(request.key, request.is_reversed(), scope);
-      return addresses_[get_index(address)] == address;
-    };
+  std::optional<Scope> find_heavy_scope(const Request<Address>& request) const {
     const bool is_opening =
         request.get_kind() == PacketKind::kTcpSyn ||
         (request.get_kind() == PacketKind::kData && request.key.protocol == ip_protocol::kUdp);
-    return is_opening && !request.is_resent() && std::ranges::any_of(kScopes, has_address);
+    if (is_opening && !request.is_resent()) {
+#pragma GCC unroll 3
+      for (const Scope scope : kScopes) {
+        if (has_address(make_sketch_key(request.key, request.is_reversed(), scope))) {
+          return scope;
+        }
+      }
+    }
+    return std::nullopt;
   }
 
  private:

@@ -6,8 +6,6 @@
 
 namespace flowring {
 
-inline constexpr Verdict kAdmitted = make_verdict(Action::kAccept, Reason::kNew);
-
 /// Decides whether the owner and its replicas have room for a connection.
 class RecordAdmission {
  public:
@@ -51,7 +49,8 @@ class RecordAdmission {
     return is_admitted ? kAdmitted : admit_connection(request, value, replica_backlog, now);
   }
 
-  /// Returns kAdmitted or a refusal, for a connection whose record gets the unconfirmed `value`.
+  /// Returns kAdmitted, a refusal or a challenge, for a connection whose record gets the
+  /// unconfirmed `value`.
   template <typename Address>
   [[gnu::noinline]] Verdict admit_connection(Request<Address> request, const RecordValue& value,
                                              std::uint32_t replica_backlog, TimePoint now) const {
@@ -65,8 +64,7 @@ class RecordAdmission {
     if (request.is_reversed() != value.is_origin_reversed()) {
       request.key.flags ^= FlowKey<Address>::kReversedFlag;
     }
-    const std::optional<Reason> reason = control_.admit_connection(request, occupancy, now);
-    return reason ? make_verdict(Action::kRefused, *reason) : kAdmitted;
+    return control_.admit_connection(request, occupancy, now);
   }
 
  private:

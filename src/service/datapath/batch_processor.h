@@ -22,7 +22,7 @@ class BatchProcessor {
   BatchProcessor(const Settings& settings, PartitionStore& store, PeerTable& peers,
                  ShortPath& short_path, RequestExecutor& executor, ReplyWriter& replies,
                  ActivePolicy& policy, BacklogMonitor& backlog, ConnectionSampler& sampler,
-                 const HeavyAddressCache& heavy_addresses, FencedCards& fenced_cards)
+                 AdmissionControl& admission, FencedCards& fenced_cards)
       : settings_(settings),
         store_(store),
         peers_(peers),
@@ -32,7 +32,7 @@ class BatchProcessor {
         policy_(policy),
         backlog_(backlog),
         sampler_(sampler),
-        heavy_addresses_(heavy_addresses),
+        admission_(admission),
         fenced_cards_(fenced_cards) {}
 
   /// Adds a kRequests message, which must stay valid until process_batches(). Returns false if it
@@ -91,7 +91,7 @@ class BatchProcessor {
   void run_lookups(const Batch& first_batch, TimePoint now);
   void answer_steady_lookups(TimePoint now);
   void revalidate_lookups();
-  void refuse_flood_lookups(Reason reason);
+  void refuse_flood_lookups(TimePoint now);
   void prefetch_group(std::span<const Lookup> lookups);
   template <typename Address>
   [[gnu::flatten]] void execute_misses(MissList<Address>& list, const Batch* batch, TimePoint now);
@@ -119,7 +119,7 @@ class BatchProcessor {
   ActivePolicy& policy_;
   BacklogMonitor& backlog_;
   ConnectionSampler& sampler_;
-  const HeavyAddressCache& heavy_addresses_;
+  AdmissionControl& admission_;
   FencedCards& fenced_cards_;
 
   Fifo<Batch> batches_;

@@ -11,7 +11,7 @@ namespace flowring::bridge {
 /// Returns whether frames with `outcome` are discarded although the policy may allow them.
 constexpr bool is_loss_outcome(std::string_view outcome) {
   return outcome != "forwarded" && outcome != "dropped" && outcome != "rejected" &&
-         outcome != "not_ip";
+         outcome != "challenged" && outcome != "not_ip";
 }
 
 struct DeviceReport {

@@ -234,6 +234,20 @@ Outcome Forwarder::add_reply(const PendingFrame& frame, Verdict verdict, TimePoi
                                                        state.reject_budget, now, build_rejection)) {
     return Outcome::kRejected;
   }
+  const auto build_challenge = [&](ByteSpan bytes, bool is_checksum_verified, ReplyFrame& reply) {
+    const std::optional<std::uint32_t> cookie = connection_.get_client().compute_syn_cookie(
+        RawFrame{.bytes = bytes, .zone = find_payload(bytes, options_.classifier).zone});
+    return cookie && build_tcp_reply(bytes, is_checksum_verified,
+                                     {.flags = TcpReply::kSynFlag | TcpReply::kAckFlag,
+                                      .sequence = ~*cookie,
+                                      .acknowledgement = *cookie},
+                                     reply);
+  };
+  if (is_challenge(verdict) &&
+      state.replies.add_reply(*state.queue, frame.buffer, state.challenge_budget, now,
+                              build_challenge)) {
+    return Outcome::kChallenged;
+  }
   return get_outcome(verdict);
 }
 

@@ -34,6 +34,8 @@ class alignas(64) Forwarder {
     FrameCounts counts;
     ReplySender replies;
     ReplyBudget reject_budget{0};
+    /// Never empty: the owners apply `max_challenge_rate`, and a reply costs as much as forwarding.
+    ReplyBudget challenge_budget{1'000'000'000};
   };
 
   /// Prepares a new Client.

@@ -12,8 +12,9 @@ namespace flowring::bridge {
 /// What became of a received frame.
 enum class Outcome : std::uint8_t {
   kForwarded,
-  kDropped,   ///< By the policy, or as malformed.
-  kRejected,  ///< Dropped by `reject`, and answered.
+  kDropped,     ///< By the policy, or as malformed.
+  kRejected,    ///< Dropped by `reject`, and answered.
+  kChallenged,  ///< A SYN that is refused, and answered.
   kRefused,
   kTimeout,
   kNotIp,
@@ -23,8 +24,8 @@ enum class Outcome : std::uint8_t {
   kTransmitError,  ///< It was accepted, but the device is down or congested, or its MTU is smaller.
 };
 
-inline constexpr std::array<std::string_view, 10> kOutcomeNames = {
-    "forwarded", "dropped",     "rejected",        "refused",     "timeout",
+inline constexpr std::array<std::string_view, 11> kOutcomeNames = {
+    "forwarded", "dropped",     "rejected",        "challenged",  "refused",       "timeout",
     "not_ip",    "buffer_full", "socket_overflow", "unsupported", "transmit_error"};
 
 /// One thread adds counts, and any thread may read them.

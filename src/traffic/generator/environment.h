@@ -30,6 +30,9 @@ class Environment {
                              std::uint64_t first_packet_id) = 0;
   virtual std::size_t submit(std::size_t ingress_index, std::span<const Ipv6Descriptor> descriptors,
                              std::uint64_t first_packet_id) = 0;
+  /// Needed only by an environment whose results include challenges.
+  virtual std::uint32_t compute_syn_cookie(const Ipv4Descriptor& /*syn*/) { return 0; }
+  virtual std::uint32_t compute_syn_cookie(const Ipv6Descriptor& /*syn*/) { return 0; }
   /// Returns the number of groups written. May block for up to `max_wait` if there is none.
   virtual std::size_t receive_results(std::span<ResultGroup> results, Duration max_wait) = 0;
 

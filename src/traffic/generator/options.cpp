@@ -31,6 +31,9 @@ void validate_options(const GeneratorOptions& options) {
   check_range("--connection-rate", options.connection_rate.value_or(0), 0, 1e11);
   check_range("--packets-per-connection", options.packets_per_connection, 5, 1e9);
   check_range("--syn-flood-rate", options.flood_rate, 0, 1e11);
+  if (options.flood_client_rate != 0) {
+    check_range("--flood-client-rate", options.flood_client_rate, 1, 1e7);
+  }
   check_range("--ipv6-fraction", options.ipv6_fraction, 0, 1);
   check_range("--hot-connections", options.hot_connection_count, 0,
               static_cast<double>(options.connection_count));

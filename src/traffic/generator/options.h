@@ -21,6 +21,7 @@ enum class FloodKind : std::uint8_t {
   kSpoofed,     ///< SYNs, each from a new source.
   kFewSources,  ///< SYNs from 16 addresses.
   kUdp,         ///< Datagrams, each from a new spoofed subscriber endpoint.
+  kRepeated,    ///< As kSpoofed, but each SYN is sent again after 1 s, as a real client's is.
 };
 
 /// A part of the measured interval with its own flood and statistics.
@@ -56,6 +57,8 @@ struct GeneratorOptions {
   double flood_rate = 0;
   FloodKind flood_kind = FloodKind::kSpoofed;
   double flood_ipv6_fraction = 0;
+  /// The real TCP clients of the flooded servers that start each second of a measured SYN flood.
+  double flood_client_rate = 0;
   /// If not empty, their durations add up to `duration_s`, and the flood above is the warm-up's.
   std::vector<FloodStage> flood_stages;
 
@@ -92,6 +95,10 @@ struct GeneratorOptions {
   /// A worker that steers polls after each burst, so a burst must fill messages to all service
   /// cards. See journal/embedded-steering.md.
   std::uint32_t get_max_burst_size() const { return burst_size.value_or(is_embedded ? 2048 : 512); }
+  /// Returns the flood of the warm-up, and of a measurement without stages.
+  FloodStage get_default_flood() const {
+    return {duration_s, flood_rate, flood_kind, flood_ipv6_fraction};
+  }
   bool has_data_packets() const {
     return profile == Profile::kMobile || profile == Profile::kUniform;
   }

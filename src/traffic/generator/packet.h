@@ -16,8 +16,9 @@ enum class ConnectionClass : std::uint8_t {
   kDenied,   ///< A SYN to a blocked port.
   kUnknown,  ///< A TCP segment of a connection that was never opened.
   kFlood,
+  kFloodClient,  ///< See FloodClients.
 };
-inline constexpr std::size_t kConnectionClassCount = 7;
+inline constexpr std::size_t kConnectionClassCount = 8;
 
 /// The role of a packet in its connection.
 enum class Step : std::uint8_t {

@@ -42,6 +42,16 @@ Json convert_latency(const Histogram& histogram) {
           {"max", to_microseconds(histogram.get_max())}};
 }
 
+std::optional<double> get_connected_share(const Counters& counters) {
+  const auto client_count = static_cast<double>(counters[Counters::kFloodClient]);
+  return client_count == 0
+             ? std::nullopt
+             : std::optional(static_cast<double>(counters[Counters::kConnectedFloodClient]) /
+                             client_count);
+}
+
+Json convert_optional(std::optional<double> value) { return value ? Json(*value) : Json(); }
+
 Json convert_counters(const Counters& counters) {
   Json json;
   for (std::size_t index = 0; index < Counters::kIndexCount; ++index) {
@@ -51,6 +61,7 @@ Json convert_counters(const Counters& counters) {
     json[kActionCountNames[index]] = counters.get_action_count(kActions[index]);
   }
   json["unanswered_packet_count"] = counters.get_unanswered_count();
+  json["connected_flood_client_share"] = convert_optional(get_connected_share(counters));
   return json;
 }
 
@@ -93,12 +104,11 @@ Json convert_flood_stages(const Report& report) {
     Json& item = json.emplace_back(convert_rates(result.counters, result.duration));
     item["requested_flood_rate"] = stage.flood_rate;
     item["saved_latency_us"] = convert_latency(result.saved_latency_ns);
+    item["connect_time_us"] = convert_latency(result.connect_time_ns);
     item.update(convert_counters(result.counters));
   }
   return json;
 }
-
-Json convert_optional(std::optional<double> value) { return value ? Json(*value) : Json(); }
 
 std::optional<double> get_requested_packet_rate(const GeneratorOptions& options) {
   return options.packet_rate == kMaxRate ? std::nullopt : std::optional(options.packet_rate);
@@ -153,6 +163,7 @@ std::string format_json_report(const Report& report) {
        {"unsent_packet_count", statistics.unsent_packet_count},
        {"saved_latency_us", convert_latency(statistics.saved_latency_ns)},
        {"first_packet_latency_us", convert_latency(statistics.first_packet_latency_ns)},
+       {"connect_time_us", convert_latency(statistics.connect_time_ns)},
        {"card_cpu_seconds", convert_optional(report.card_cpu_seconds)},
        {"generator_cpu_seconds", statistics.measured_cpu_seconds},
        {"opening_duration_s", to_seconds(report.opening_duration)},
@@ -191,6 +202,13 @@ std::string format_text_report(const Report& report) {
     append_row("flood packets/s",
                fmt::format("{} accepted, {} refused", format_rate(Counters::kAcceptedFlood),
                            format_rate(Counters::kRefusedFlood)));
+  }
+  if (const std::optional<double> share = get_connected_share(totals)) {
+    append_row("flooded servers' clients",
+               fmt::format("{} of {} ({:.2f}%) connected within 3 s",
+                           totals[Counters::kConnectedFloodClient], totals[Counters::kFloodClient],
+                           100 * *share));
+    append_row("connect time (us)", format_members(convert_latency(statistics.connect_time_ns)));
   }
   append_row("saved latency (us)", format_members(convert_latency(statistics.saved_latency_ns)));
   append_row("first packet latency (us)",

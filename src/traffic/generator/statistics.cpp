@@ -52,12 +52,14 @@ void Statistics::merge_from(const Statistics& other) {
   }
   saved_latency_ns.merge_from(other.saved_latency_ns);
   first_packet_latency_ns.merge_from(other.first_packet_latency_ns);
+  connect_time_ns.merge_from(other.connect_time_ns);
   for (std::size_t index = 0; index < timeline.size(); ++index) {
     timeline[index].merge_from(other.timeline[index]);
   }
   for (std::size_t index = 0; index < stages.size(); ++index) {
     stages[index].counters.merge_from(other.stages[index].counters);
     stages[index].saved_latency_ns.merge_from(other.stages[index].saved_latency_ns);
+    stages[index].connect_time_ns.merge_from(other.stages[index].connect_time_ns);
     stages[index].duration = std::max(stages[index].duration, other.stages[index].duration);
   }
   measured_duration = std::max(measured_duration, other.measured_duration);

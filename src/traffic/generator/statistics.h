@@ -37,17 +37,30 @@ struct Counters {
     kRefusedSavedPacket,
     kRefusedConnection,
     kRefusedFlood,
+    kChallenge,
+    kFloodClient,
+    kConnectedFloodClient,  ///< Within FloodClients::kConnectTimeout.
     kIndexCount,
   };
   static constexpr std::array<const char*, kIndexCount> kNames = {
-      "sent_packet_count",       "correct_verdict_count",      "saved_connection_count",
-      "opened_connection_count", "probed_connection_count",    "accepted_flood_count",
-      "wrong_verdict_count",     "duplicate_verdict_count",    "missing_verdict_count",
-      "lost_connection_count",   "refused_saved_packet_count", "refused_connection_count",
-      "refused_flood_count"};
+      "sent_packet_count",          "correct_verdict_count",
+      "saved_connection_count",     "opened_connection_count",
+      "probed_connection_count",    "accepted_flood_count",
+      "wrong_verdict_count",        "duplicate_verdict_count",
+      "missing_verdict_count",      "lost_connection_count",
+      "refused_saved_packet_count", "refused_connection_count",
+      "refused_flood_count",        "challenge_count",
+      "flood_client_count",         "connected_flood_client_count"};
 
   std::uint64_t& operator[](Index index) { return values[index]; }
   std::uint64_t operator[](Index index) const { return values[index]; }
+  void count_verdict(Verdict verdict) {
+    if (needs_reply(verdict)) [[unlikely]] {
+      values[kChallenge] += is_challenge(verdict) ? 1 : 0;
+      verdict = to_plain_verdict(verdict);
+    }
+    ++verdict_counts[static_cast<std::size_t>(verdict)];
+  }
   std::uint64_t get_action_count(Action action) const;
   std::uint64_t get_unanswered_count() const;
   void merge_from(const Counters& other);
@@ -74,6 +87,7 @@ struct TimelineInterval {
 struct StageStatistics {
   Counters counters;
   Histogram saved_latency_ns;
+  Histogram connect_time_ns;
   Duration duration{};
 };
 
@@ -92,6 +106,8 @@ struct Statistics {
   /// The histograms and the timeline cover the verdicts that arrive while measuring or draining.
   Histogram saved_latency_ns;
   Histogram first_packet_latency_ns;
+  /// Of the flood's clients that connected.
+  Histogram connect_time_ns;
   std::array<TimelineInterval, kMaxIntervalCount> timeline{};
   std::array<StageStatistics, kMaxFloodStageCount> stages{};
   Duration measured_duration{};

@@ -32,7 +32,9 @@ void Stream::start_phase(Phase phase, TimePoint now) {
 void Stream::start_flood_stage(const FloodStage& stage, std::uint32_t worker_count,
                                TimePoint start) {
   if (config_.exclusive_class == ConnectionClass::kFlood) {
-    start_schedule(plan_flood_stream(stage, worker_count, config_.is_ipv6).packet_rate, start);
+    const StreamConfig config = plan_flood_stream(stage, worker_count, config_.is_ipv6);
+    workload_.set_repeat_distance(config.repeat_distance);
+    start_schedule(config.packet_rate, start);
   }
 }
 

@@ -90,12 +90,16 @@ StreamConfig plan_flood_stream(const FloodStage& stage, std::uint32_t worker_cou
   config.exclusive_class = ConnectionClass::kFlood;
   config.packet_rate =
       stage.flood_rate * get_family_fraction(stage.flood_ipv6_fraction, is_ipv6) / worker_count;
+  if (stage.flood_kind == FloodKind::kRepeated) {
+    config.repeat_distance =
+        (static_cast<std::uint32_t>(std::min(config.packet_rate, 1e9)) & ~3U) + 2;
+  }
   return config;
 }
 
 std::vector<StreamConfig> plan_streams(const GeneratorOptions& options,
                                        std::uint32_t worker_index) {
-  const FloodStage flood{0, options.flood_rate, options.flood_kind, options.flood_ipv6_fraction};
+  const FloodStage flood = options.get_default_flood();
   std::vector configs = {plan_stream_with_hot_connections(options, worker_index, false),
                          plan_stream_with_hot_connections(options, worker_index, true),
                          plan_flood_stream(flood, options.worker_count, false),

@@ -21,6 +21,8 @@ struct StreamConfig {
   std::uint32_t packets_per_connection = 0;
   /// If present, the load consists of connections of this class and has no data packets.
   std::optional<ConnectionClass> exclusive_class;
+  /// If positive, half of a flood's packets repeat the one that is this many before them.
+  std::uint32_t repeat_distance = 0;
   std::uint32_t session_count = 0;
   /// See RankSampler.
   std::uint32_t hot_count = 0;

@@ -85,6 +85,7 @@ void convert_to_flood(ConnectionLanes<Address>& connections, FloodKind kind, Lan
   using Plan = AddressPlan<Address>;
   switch (kind) {
     case FloodKind::kSpoofed:
+    case FloodKind::kRepeated:
       connections.client_address = connections.server_address;
       break;
     case FloodKind::kFewSources:
@@ -119,8 +120,13 @@ ConnectionLanes<Address> make_connections(const PacketLanes& packets, std::uint3
       .protocol = (is_dns | is_quic) ? broadcast_value(ip_protocol::kUdp) : ip_protocol::kTcp,
       .client_sequence = hash};
   // The flood has its own streams, so one lane stands for all.
-  if (packets.has_class(ConnectionClass::kFlood)[0] != 0) {
-    convert_to_flood(connections, flood_kind, permute_bits(server_bits));
+  if (packets.classes[0] >= static_cast<unsigned>(ConnectionClass::kFlood)) {
+    const bool is_client = packets.has_class(ConnectionClass::kFloodClient)[0] != 0;
+    convert_to_flood(connections, is_client ? FloodKind::kSpoofed : flood_kind,
+                     permute_bits(server_bits));
+    if (is_client) {  // No spoofed SYN has one of these ports.
+      connections.client_port = 0x4000U | (connections.client_port & 0x3FFFU);
+    }
   }
   return connections;
 }

@@ -136,11 +136,13 @@ void VerdictChecker::check_results(std::span<const ResultGroup> groups, TimePoin
   PendingBatch* batch = batches_.find_batch(result.packet_id);
   if (batch == nullptr) {
     ++(*counters_)[Counters::kDuplicateVerdict];
-    if (count_wrong_verdict()) {
-      environment_.report_wrong_verdict("packet_id=" + std::to_string(result.packet_id) +
-                                        " already has a verdict or was never sent");
-    }
+    report_wrong_verdict("packet_id=" + std::to_string(result.packet_id) +
+                         " already has a verdict or was never sent");
     return;
+  }
+  counters_->count_verdict(result.verdict);
+  if (needs_reply(result.verdict)) [[unlikely]] {
+    result.verdict = to_plain_verdict(result.verdict);
   }
   const std::uint32_t offset = result.packet_id % PacketBatch::kCapacity;
   Packet packet = batch->packets.get_packet(offset);
@@ -155,7 +157,6 @@ void VerdictChecker::check_results(std::span<const ResultGroup> groups, TimePoin
   } else {
     handle_wrong_verdict(*batch, offset, result.verdict);
   }
-  ++counters_->verdict_counts[static_cast<std::size_t>(result.verdict)];
   record_latency(packet, now - batch->get_due_time(offset));
   if (is_timing_ && packet.step == Step::kData) {
     record_round_trip(*batch, now);

@@ -29,6 +29,13 @@ class VerdictChecker {
   void finish_run(TimePoint now);
 
   std::uint64_t get_pending_count() const { return pending_count_; }
+  /// Returns those of the current phase.
+  Counters& get_counters() { return *counters_; }
+  void report_wrong_verdict(std::string_view description) {
+    if (count_wrong_verdict()) {
+      environment_.report_wrong_verdict(description);
+    }
+  }
 
  private:
   /// Handles the correct verdicts of pending data packets. Returns the mask of the other packets.

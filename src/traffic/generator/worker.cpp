@@ -5,6 +5,7 @@
 #include <utility>
 #include <vector>
 
+#include "traffic/generator/flood_clients.h"
 #include "traffic/generator/stream.h"
 
 namespace flowring::generator {
@@ -36,6 +37,7 @@ class Worker {
         statistics_(statistics),
         tuples_(options, worker_index),
         checker_(options, tuples_, batches_, environment, statistics),
+        flood_clients_(options, tuples_, checker_, environment, statistics),
         results_(std::max<std::size_t>(std::size_t{4} * options.get_max_burst_size(), 1024)) {
     for (const StreamConfig& config : plan_streams(options, worker_index)) {
       streams_.push_back(
@@ -96,7 +98,8 @@ class Worker {
       return stream->get_workload().has_remaining_work();
     };
     while (std::any_of(streams_.begin(), streams_.end(), has_remaining_work) ||
-           (phase != Phase::kOpening && checker_.get_pending_count() > 0)) {
+           (phase != Phase::kOpening &&
+            checker_.get_pending_count() + flood_clients_.get_client_count() > 0)) {
       if (has_stalled()) {
         return false;
       }
@@ -130,8 +133,10 @@ class Worker {
 
     start_phase(Phase::kMeasuring, measurement_start);
     const double start_cpu_seconds = environment_.get_cpu_seconds();
+    flood_clients_.start_flood_stage(options_.get_default_flood(), measurement_start);
     run_flood_stages(measurement_start);
     run_load_until(measurement_start + to_duration(options_.duration_s));
+    flood_clients_.stop_starting_clients();
     statistics_.measured_duration = now_ - measurement_start;
     statistics_.measured_cpu_seconds = environment_.get_cpu_seconds() - start_cpu_seconds;
     for (const auto& stream : streams_) {
@@ -147,15 +152,18 @@ class Worker {
       for (const auto& stream : streams_) {
         stream->start_flood_stage(stage, options_.worker_count, start);
       }
+      flood_clients_.start_flood_stage(stage, start);
       const Counters initial_counters = statistics_.get_counters(Phase::kMeasuring);
       const TimePoint end = run_load_until(start + to_duration(stage.duration_s));
       results[index] = {statistics_.get_counters(Phase::kMeasuring),
                         std::exchange(statistics_.saved_latency_ns, {}),
+                        std::exchange(statistics_.connect_time_ns, {}),
                         end - std::exchange(start, end)};
       results[index].counters.subtract_counters(initial_counters);
     }
     for (const StageStatistics& result : results) {
       statistics_.saved_latency_ns.merge_from(result.saved_latency_ns);
+      statistics_.connect_time_ns.merge_from(result.connect_time_ns);
     }
   }
 
@@ -179,12 +187,14 @@ class Worker {
   }
 
   void run_duty_cycle(bool can_wait = true) {
+    flood_clients_.send_due_packets(now_);
     const bool is_idle = send_bursts() == 0 && can_wait;
     const std::size_t result_count =
         environment_.receive_results(results_, is_idle ? get_max_wait() : Duration::zero());
     update_time();
     if (result_count > 0) {
-      checker_.check_results(std::span(results_).first(result_count), now_);
+      checker_.check_results(
+          flood_clients_.take_results(std::span(results_).first(result_count), now_), now_);
       update_time();
     }
     if (now_ >= next_progress_time_) {
@@ -252,6 +262,7 @@ class Worker {
   TupleSpace tuples_;
   PendingBatches batches_;
   VerdictChecker checker_;
+  FloodClients flood_clients_;
   std::vector<std::unique_ptr<Stream>> streams_;
   std::vector<ResultGroup> results_;
   Phase phase_ = Phase::kOpening;

@@ -35,6 +35,7 @@ class ClientEnvironment final : public ProcessEnvironment {
                  .has_dedicated_core = is_pinned_,
                  .prefers_local_cards = context.options.prefers_local_cards},
                 context.options.is_embedded ? Steering::kEmbedded : Steering::kStandalone) {
+    client_.enable_replies();
     if (context.options.is_embedded && !client_.is_steering()) {
       fmt::print(
           stderr,
@@ -51,6 +52,13 @@ class ClientEnvironment final : public ProcessEnvironment {
   std::size_t submit(std::size_t ingress_index, std::span<const Ipv6Descriptor> descriptors,
                      std::uint64_t first_packet_id) override {
     return client_.submit(ingress_index, descriptors, first_packet_id);
+  }
+
+  std::uint32_t compute_syn_cookie(const Ipv4Descriptor& syn) override {
+    return client_.compute_syn_cookie(syn);
+  }
+  std::uint32_t compute_syn_cookie(const Ipv6Descriptor& syn) override {
+    return client_.compute_syn_cookie(syn);
   }
 
   std::size_t receive_results(std::span<ResultGroup> results, Duration max_wait) override {

@@ -188,7 +188,10 @@ void Workload::start_connection(ConnectionClass connection_class, PacketBatch& b
   const std::uint32_t index = connection_class == ConnectionClass::kSession
                                   ? sessions_.start_opening()
                                   : next_indices_[static_cast<std::size_t>(connection_class)]++;
-  route_packet({index, connection_class, Step::kFirst}, batch);
+  // The distance is 2 modulo 4, so a repetition is on its original's side, and is not repeated.
+  route_packet(
+      {(index & 2U) != 0 ? index - config_.repeat_distance : index, connection_class, Step::kFirst},
+      batch);
 }
 
 ConnectionClass Workload::draw_connection_class() {

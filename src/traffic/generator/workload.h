@@ -23,6 +23,7 @@ class Workload {
   Workload(const StreamConfig& config, const GeneratorOptions& options, TimePoint now);
 
   void start_phase(Phase phase, TimePoint now);
+  void set_repeat_distance(std::uint32_t distance) { config_.repeat_distance = distance; }
 
   /// Overwrites `batch` with up to `due_count` packets for `side`. Follow-up steps and keepalives
   /// cannot wait, so they may exceed `due_count`. Pass each non-empty batch to finish_batch() after

@@ -145,6 +145,10 @@ void Clients::select_device_path(std::size_t client_index, const DevicePath& pat
   });
 }
 
+void Clients::enable_replies(std::size_t client_index) {
+  processes_[client_index]->core.enable_replies();
+}
+
 void Clients::record_result(std::uint64_t packet_id, Verdict verdict) {
   if (packet_id >> 32U == kUnrecordedZone) {
     const auto handler = verdict_handlers_.extract(packet_id);

@@ -33,6 +33,8 @@ class Clients {
   /// Gives `path` to the client's later packets, which wait until it is registered.
   void select_device_path(std::size_t client_index, const DevicePath& path);
 
+  void enable_replies(std::size_t client_index);
+
   std::deque<Flow>& get_flows() { return flows_; }
   Process& get_process(std::size_t client_index) const;
   bool is_steering(std::size_t client_index) const;

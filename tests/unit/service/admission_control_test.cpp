@@ -71,7 +71,8 @@ class AdmissionControlTest : public testing::Test {
       ++unchecked_count_;
       return std::nullopt;
     }
-    return admission_.admit_connection(request, get_occupancy(), now_);
+    const Verdict verdict = admission_.admit_connection(request, get_occupancy(), now_);
+    return verdict == kAdmitted ? std::nullopt : std::optional(get_reason(verdict));
   }
 
   void run_traffic(Duration duration, int flood_count_per_ms, const Flood& flood) {
@@ -322,7 +323,7 @@ TEST_F(AdmissionControlTest, cache_matches_only_first_attempts_to_open_a_refused
   const HeavyAddressCache& cache = admission_.get_heavy_addresses();
   const auto matches_packet = [&](Ipv6Request request, PacketKind kind, std::uint8_t flags = 0) {
     request.key.flags |= static_cast<std::uint8_t>(kind) | flags;
-    return cache.matches_request(request);
+    return cache.find_heavy_scope(request).has_value();
   };
   EXPECT_EQ(cache.get_reason(now_ - 1ms), Reason::kUnconfirmedQuota);
   EXPECT_TRUE(matches_packet(make_request(1, 1000), PacketKind::kTcpSyn));

@@ -3,7 +3,7 @@
 import { createHtml, formatCount, formatPercent, getElement } from "./elements.js";
 import { sumValues } from "./rates.js";
 
-const isDropped = (outcome) => ["dropped", "rejected", "not_ip"].includes(outcome);
+const isDropped = (outcome) => ["dropped", "rejected", "challenged", "not_ip"].includes(outcome);
 
 let previousBridges = new Map();
 

@@ -1,0 +1,83 @@
+# Telling a flooded server's real clients from spoofed ones
+
+## Problem
+
+A heavy destination's SYNs were all refused. That protected the table and every other destination,
+and completed the attack: at 160,000 spoofed SYNs a second, 1 of 100 Linux clients reached the server
+through the bridge, and behind Linux's `synproxy` all did. A SYN proxy rewrites the sequence numbers
+of every later packet, which a library that only returns verdicts cannot do.
+
+## Options
+
+Two designs change no later packet.
+
+- **Cookie.** The client library answers the SYN with a SYN-ACK whose acknowledgement number is a
+  keyed function of the tuple. It is wrong, so a real client returns it as the sequence number of an
+  RST (RFC 9293, 3.10.7.3), and the owner lets that tuple's next SYN pass.
+- **Retransmission.** The owner remembers refused tuples, and lets one pass that returns 0.7 to 8 s
+  later. It needs no reply.
+
+`flowring generate --syn-flood-rate 200k --flood-client-rate 400 --warm-up 4 --duration 8` on 3 + 2
+cards with a capacity of 1 M, on a shared machine, one run each. The cells have the share of 2,001
+real clients that connected within 3 s, and their median time, of which 40 ms are round trips. The
+`repeated` flood sends each SYN again after 1 s.
+
+| Design | `max_challenge_rate` | Spoofed | Repeated | Replies a second |
+|---|---|---|---|---|
+| Neither (before) | 0 | 0% | 12% | 0 |
+| Cookie alone | 10 M | 100%, 51 ms | 100%, 55 ms | One for each SYN |
+| Cookie alone | 20,000 | 23% | 31% | 20,000 |
+| Retransmission alone | 0 | 100%, 1,023 ms | 0% | 0 |
+| **Both** | **10 M** | **100%, 57 ms** | **100%, 52 ms** | 100,000; one for each SYN |
+| Both | 400,000 | 100%, 1,023 ms | 100%, 52 ms | 4,000; one for each SYN |
+| Both | 20,000 | 100%, 1,023 ms | 77% | 200; 20,000 |
+
+A bound below the flood's rate defeats the cookie, because the bound cannot tell which SYNs are real
+either. Repeating defeats the retransmission test. The generator's clients precede the flood in a
+worker's cycle, so the partial shares are higher than chance.
+
+So both are on. The cookie covers the flood that repeats. The retransmission covers programs that send
+no replies, clients behind a firewall that discards the wrong SYN-ACK, and floods beyond the bound.
+`max_challenge_rate=0` and `admit_retransmitted_syns=0` leave either alone.
+
+A challenge goes to a third party whose address was spoofed, and costs the owner a policy evaluation.
+While retransmissions admit everyone, it only saves a second, so the rate is a hundredth of the bound.
+A card uses the whole rate for 4 s after it has had to refuse a retransmitted SYN.
+
+Rejected by argument: challenging only retransmitted SYNs. It needs a third SYN, which Windows and
+Linux before 6.5 send after 3 s.
+
+## Decisions
+
+**A proof has its own allowance.** Connections admitted by each proof count in the sketch as one more
+address of their destination, with the usual threshold and the usual credit for a confirmation. A
+repeated flood makes its key heavy and leaves the cookie's key alone. Such a flood can also keep its
+records alive, so retransmissions stop at half of the quota's reserve. A heavy source gets neither proof.
+
+**A confirmation is credited to a proof's key only if the history has that admission.** Crediting
+every confirmation would drive the keys of popular servers far below zero, and a flood that shared
+one counter with such a key would never become heavy.
+
+**The history** is a table of 64-byte buckets, each a queue of 16 entries of 4 bytes: 22 bits of
+fingerprint, the event, and the time in ticks of 67 ms. A lookup is one prefetched line and two
+comparisons. An unknown tuple matches with a probability of 4e-6, which at 10 M SYN/s is 38 a
+second, against an allowance of about 1,000. A Bloom filter was rejected because it needs a
+generation for each age and a cache miss for each. A full bucket keeps entries younger than 1.3 s, so
+a flood beyond the size displaces only its excess: over 30% of the tuples survive at six times the
+rated load, where a plain queue would keep almost none. That happens in waves, as all buckets fill and age together.
+
+**Nothing is replicated.** The cookie depends only on the cluster's key and the tuple, so any bridge
+issues it and any owner verifies it. A failover loses a card's history, which costs the clients of the
+last second one more SYN. Replicating it would put a write on every spoofed SYN.
+
+**The cookie has no time.** Members' clocks are not synchronized, and a verdict is one byte, so the
+owner cannot supply one. A cookie proves that its sender once received a packet for this tuple. Whoever
+could collect one could also answer a fresh challenge, and the source's own limit still applies.
+
+**The RST keeps its usual verdict,** normally `drop unknown`. The owner only looks at it on the way, so the
+connection model and its checker are unchanged.
+
+**A challenge is a refusal.** Its byte is 0x50 plus the refusal's reason, `get_action()` returns
+`refused`, and the library returns the plain refusal until the program calls `enable_replies()`. So
+rule 14 and all counts hold as they were. The opt-in is a method, because a new field of
+`ClientOptions` would be read from the padding of programs that were built earlier.
