@@ -68,6 +68,8 @@ class Load:
     # The load starts only when the cards have resized their tables for the open connections.
     # It then opens no connections of its own, unless `connection_count` is set.
     awaits_resizing: bool = False
+    # Runs before the generator starts.
+    prepare_cluster: Callable[[LocalCluster], None] | None = None
     # Runs during the measured interval, and receives its duration in seconds.
     observe_cluster: Callable[[LocalCluster, float], None] | None = None
 
@@ -128,6 +130,8 @@ class Benchmark:
                            up_arguments) as cluster:
             for setting in load.settings:
                 cluster.run_command("settings", "set", setting)
+            if load.prepare_cluster:
+                load.prepare_cluster(cluster)
             connection_count = load.connection_count or self.layout.connection_count
             if load.awaits_resizing:
                 self.open_connections(cluster, connection_count)

@@ -11,6 +11,7 @@ from .disturbances import measure_all_events, measure_failovers, measure_members
 from .frames import measure_frames
 from .maintenance import measure_maintenance
 from .measurement import Measurement
+from .purge import measure_purge
 from .rate_search import MAX_RATE_OF_THREE_WORKERS, search_dedicated_rate
 from .single_faults import measure_single_faults
 from .soak import run_soak
@@ -123,6 +124,7 @@ TARGETS: dict[str, Callable[[Options], Result]] = {
     "overload": overload.measure_overload,
     "time-breakdown": measure_time_breakdown,
     "maintenance": measure_maintenance,
+    "purge": measure_purge,
     "block-list": measure_block_list,
     "workloads": workloads.measure_workloads,
     "single-faults": measure_single_faults,

@@ -15,6 +15,7 @@
 
 namespace flowring {
 
+struct ClientSource;
 struct ParsedPacket;
 
 struct ClientOptions {
@@ -81,6 +82,9 @@ class Client {
   /// With kEmbedded, it also waits up to 1 s to be admitted, and otherwise joins later.
   Client(const std::filesystem::path& cluster_directory, const ClientOptions& options,
          Steering steering);
+  /// For Flowring's own programs.
+  explicit Client(const ClientSource& source, const ClientOptions& options = {},
+                  Steering steering = Steering::kStandalone);
   ~Client();
   Client(Client&&) noexcept;
   Client& operator=(Client&&) noexcept;

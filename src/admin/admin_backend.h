@@ -8,6 +8,7 @@
 
 #include "admin/bridge_registry.h"
 #include "admin/command_order.h"
+#include "client/client_config.h"
 #include "controller/controller.h"
 #include "transport/cluster_key.h"
 
@@ -37,6 +38,9 @@ class AdminBackend {
 
   /// Runs `reader` on the polling thread, so it must be brief.
   virtual void read_controller(const std::function<void(const Controller&)>& reader) = 0;
+
+  /// The result is valid as long as this object.
+  virtual ClientSource make_client_source() = 0;
 
   virtual void record_exit_statement(ExitStatement statement) = 0;
   virtual const BootstrapFiles& get_bootstrap_files() const = 0;

@@ -285,6 +285,18 @@ HttpResponse make_json_response(const json& content) {
           .body = content.dump(-1, ' ', false, json::error_handler_t::replace) + "\n"};
 }
 
+HttpResponse make_error_response(int status, const std::string& message, json content) {
+  content["error"] = message;
+  HttpResponse response = make_json_response(content);
+  response.status = status;
+  if (status == kHttpUnauthorized) response.headers["WWW-Authenticate"] = "Bearer";
+  return response;
+}
+
+HttpResponse make_error_response(int status, const std::string& message) {
+  return make_error_response(status, message, json::object());
+}
+
 AdminResult run_admin_command(AdminBackend& backend, const HttpRequest& request,
                               AdminCommand command) {
   const Duration timeout = get_timeout(request);

@@ -25,5 +25,8 @@ AdminResult run_admin_command(AdminBackend& backend, const HttpRequest& request,
 void run_read_barrier(AdminBackend& backend, const HttpRequest& request);
 
 HttpResponse make_json_response(const nlohmann::json& content);
+HttpResponse make_error_response(int status, const std::string& message);
+/// `content` has further members.
+HttpResponse make_error_response(int status, const std::string& message, nlohmann::json content);
 
 }  // namespace flowring

@@ -7,6 +7,7 @@
 
 #include "admin/admin_client.h"
 #include "admin/admin_routes.h"
+#include "admin/connection_routes.h"
 #include "admin/monitoring/monitoring_routes.h"
 #include "admin/token_routes.h"
 #include "policy/policy_source.h"
@@ -15,15 +16,6 @@ namespace flowring {
 namespace {
 
 constexpr std::string_view kBearerPrefix = "Bearer ";
-
-HttpResponse make_error_response(int status, const std::string& message,
-                                 nlohmann::json content = {}) {
-  content["error"] = message;
-  HttpResponse response = make_json_response(content);
-  response.status = status;
-  if (status == kHttpUnauthorized) response.headers["WWW-Authenticate"] = "Bearer";
-  return response;
-}
 
 bool has_token(const HttpRequest& request, const std::string& token) {
   const std::string expected = std::string(kBearerPrefix) + token;
@@ -115,6 +107,7 @@ HttpServer start_admin_server(const NodeAddress& address, const ClusterKey& key,
   config.max_body_bytes = kMaxPolicyFileBytes;
   HttpRoutes routes;
   add_admin_routes(routes, backend);
+  add_connection_routes(routes, backend);
   add_monitoring_routes(routes, backend);
   config.is_trusted = std::bind_front(is_trusted, key, std::cref(backend));
   config.handle_request =

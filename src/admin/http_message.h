@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <map>
+#include <optional>
 #include <string>
 
 #include "admin/http_error.h"
@@ -27,6 +28,9 @@ struct HttpResponse {
   int status = kHttpOk;
   std::map<std::string, std::string> headers;
   std::string body;
+  /// If set, it replaces the other members, and is polled until it returns the response. It must
+  /// not block or throw. A request that waits this way occupies no thread.
+  std::function<std::optional<HttpResponse>()> poll_response{};
 };
 
 /// Handlers by method and path, such as "GET /v1/status". A handler reports an error by throwing.

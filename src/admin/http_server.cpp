@@ -219,6 +219,14 @@ class HttpServer::Implementation {
 
   awaitable<HttpResponse> run_handler(HttpRequest& request, bool accepts_gzip) const {
     HttpResponse response = config_.handle_request(request);
+    const auto start_time = std::chrono::steady_clock::now();
+    while (response.poll_response && !io_context_.stopped()) {
+      asio::steady_timer timer(co_await asio::this_coro::executor,
+                               std::clamp<std::chrono::nanoseconds>(
+                                   (std::chrono::steady_clock::now() - start_time) / 8, 2ms, 50ms));
+      co_await timer.async_wait(use_awaitable);
+      response = response.poll_response().value_or(response);
+    }
     if (accepts_gzip) compress_body(response);
     co_return response;
   }

@@ -17,6 +17,12 @@ inline void prefetch_line_at(const void* address) {
   asm volatile("prefetcht0 %c1(%0)" : : "r"(address), "i"(kOffset));
 }
 
+/// As prefetch_line_at(), for data that is read once, and shall displace little from the caches.
+template <std::ptrdiff_t kOffset>
+inline void prefetch_line_once(const void* address) {
+  asm volatile("prefetchnta %c1(%0)" : : "r"(address), "i"(kOffset));
+}
+
 /// As prefetch_line(), for each of the first `kLineCount` lines of `*object`, which starts on a
 /// cache line.
 template <std::size_t kLineCount = SIZE_MAX, typename Object>

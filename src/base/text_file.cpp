@@ -23,22 +23,30 @@ using File = std::unique_ptr<std::FILE, int (*)(std::FILE*)>;
                           fmt::format("cannot {} {}", operation, path.string()));
 }
 
-}  // namespace
-
-std::string read_text_file(const std::filesystem::path& path, std::size_t max_bytes) {
-  const File file(std::fopen(path.c_str(), "re"), std::fclose);
-  if (!file) throw_file_error("read", path);
+std::string read_stream(std::FILE* file, const std::filesystem::path& path, std::size_t max_bytes) {
   std::string text;
   std::array<char, 4096> buffer{};
-  while (const std::size_t size = std::fread(buffer.data(), 1, buffer.size(), file.get())) {
+  while (const std::size_t size = std::fread(buffer.data(), 1, buffer.size(), file)) {
     text.append(buffer.data(), size);
     if (text.size() > max_bytes) {
       throw std::runtime_error(
           fmt::format("{} exceeds the limit of {} bytes", path.string(), max_bytes));
     }
   }
-  if (std::ferror(file.get()) != 0) throw_file_error("read", path);
+  if (std::ferror(file) != 0) throw_file_error("read", path);
   return text;
+}
+
+}  // namespace
+
+std::string read_text_file(const std::filesystem::path& path, std::size_t max_bytes) {
+  const File file(std::fopen(path.c_str(), "re"), std::fclose);
+  if (!file) throw_file_error("read", path);
+  return read_stream(file.get(), path, max_bytes);
+}
+
+std::string read_standard_input(std::size_t max_bytes) {
+  return read_stream(stdin, "standard input", max_bytes);
 }
 
 void check_line_ending(std::string_view line) {

@@ -12,6 +12,9 @@ namespace flowring {
 std::string read_text_file(const std::filesystem::path& path,
                            std::size_t max_bytes = std::size_t{1} << 20U);
 
+/// As read_text_file().
+std::string read_standard_input(std::size_t max_bytes);
+
 constexpr std::string_view skip_byte_order_mark(std::string_view text) {
   constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
   return text.substr(text.starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0);

@@ -11,6 +11,7 @@
 #include "cli/launcher/cluster_directory.h"
 #include "cli/stop_signal.h"
 #include "daemon/process_resources.h"
+#include "inspect/address_list.h"
 #include "inspect/filter_parser.h"
 #include "inspect/operations.h"
 #include "inspect/record_loader.h"
@@ -27,6 +28,7 @@ struct ConntrackArguments {
   char operation = 0;
   /// The filters, or the record of -I and -A.
   FilterArguments filter;
+  std::optional<std::string> address_path;
   std::filesystem::path load_path;
   bool is_dry_run = false;
   std::string policy_path;
@@ -216,6 +218,9 @@ bool run_conntrack(const ConntrackArguments& arguments, const std::filesystem::p
       throw CLI::ValidationError(fmt::format("{} is not valid with -{}", name, operation));
     }
   }
+  if (arguments.address_path && operation != 'L' && operation != 'D') {
+    throw CLI::ValidationError(fmt::format("--address-file is not valid with -{}", operation));
+  }
   const auto& formats = arguments.output_formats;
   Query query{directory,
               {},
@@ -232,9 +237,15 @@ bool run_conntrack(const ConntrackArguments& arguments, const std::filesystem::p
       query.filter =
           operation == 'G' ? parse_tuple_filter(arguments.filter) : parse_filter(arguments.filter);
     }
+    if (arguments.address_path) {
+      query.addresses = read_address_file(*arguments.address_path);
+    }
     parsed.event_mask = parse_event_mask(arguments.event_mask);
   } catch (const std::invalid_argument& error) {
     throw CLI::ValidationError(error.what());
+  }
+  if (query.addresses && query.addresses->empty()) {
+    fmt::print(stderr, "warning: --address-file has no address, so no record matches\n");
   }
   raise_open_file_limit();
   return run_operation(arguments, query, parsed);
@@ -312,6 +323,12 @@ void register_conntrack_command(CLI::App& app, GlobalOptions& options) {
           ->group(group);
     }
   }
+  command
+      ->add_option("--address-file", arguments->address_path,
+                   "With -L and -D: addresses or prefixes at either end, one a line; - is standard "
+                   "input")
+      ->type_name("FILE")
+      ->group("Filters");
   CLI::App* device_group =
       command->add_option_group("Original direction of created records that name no devices");
   add_device_pair_options(*device_group, arguments->devices);

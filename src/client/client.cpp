@@ -42,9 +42,9 @@ TimePoint compute_deadline(Timeout timeout) {
   return Clock::now() + std::clamp<Timeout>(timeout, Timeout::zero(), kMaxTimeout);
 }
 
-TransportConfig make_transport_config(const std::filesystem::path& cluster_directory,
+TransportConfig make_transport_config(const std::filesystem::path& key_file,
                                       const ClientConfig& config, Steering steering) {
-  TransportConfig transport_config = make_client_transport_config(cluster_directory, config);
+  TransportConfig transport_config = make_client_transport_config(key_file, config);
   if (steering == Steering::kEmbedded) {
     transport_config.relay_port = config.relay_port;
     transport_config.relay_count = config.relay_count;
@@ -63,9 +63,9 @@ ClientIdentity make_identity(const ClientConfig& config) {
 
 class Client::Implementation {
  public:
-  Implementation(const std::filesystem::path& directory, const TransportConfig& transport_config,
+  Implementation(const ClientSource& source, const TransportConfig& transport_config,
                  const ClientConfig& config, const ClientOptions& options, Steering steering)
-      : cluster_directory(std::filesystem::absolute(directory)),
+      : load_config(source.load_config),
         connect_timeout(options.connect_timeout),
         transport(transport_config),
         core({config.interface_cards, options.max_pending_packet_count,
@@ -118,7 +118,7 @@ class Client::Implementation {
     next_reload_time = duty_cycle.get_time() + kConfigReloadInterval;
     report_refusal();
     try {
-      core.set_seed_addresses(load_client_config(cluster_directory).interface_cards);
+      core.set_seed_addresses(load_config().interface_cards);
     } catch (const std::runtime_error&) {
       return;  // The previous addresses may still answer.
     }
@@ -155,7 +155,7 @@ class Client::Implementation {
     return Clock::now();
   }
 
-  std::filesystem::path cluster_directory;
+  std::function<ClientConfig()> load_config;
   TimePoint next_reload_time = TimePoint::min();
   ProtocolVersion reported_version = 0;
   std::chrono::milliseconds connect_timeout;
@@ -173,14 +173,16 @@ Client::Client(const std::filesystem::path& cluster_directory, const ClientOptio
     : Client(cluster_directory, options, Steering::kStandalone) {}
 
 Client::Client(const std::filesystem::path& cluster_directory, const ClientOptions& options,
-               Steering steering) {
+               Steering steering)
+    : Client(make_client_source(cluster_directory), options, steering) {}
+
+Client::Client(const ClientSource& source, const ClientOptions& options, Steering steering) {
   if (options.max_pending_packet_count == 0) {
     throw std::invalid_argument("max_pending_packet_count=0 must be positive");
   }
-  const ClientConfig config = load_client_config(cluster_directory);
+  const ClientConfig config = source.load_config();
   implementation_ = std::make_unique<Implementation>(
-      cluster_directory, make_transport_config(cluster_directory, config, steering), config,
-      options, steering);
+      source, make_transport_config(source.key_file, config, steering), config, options, steering);
   const ClientCore& core = implementation_->core;
   implementation_->wait_until(compute_deadline(options.connect_timeout), [&] {
     return core.is_connected() || core.get_refused_version() != 0;
@@ -194,7 +196,7 @@ Client::Client(const std::filesystem::path& cluster_directory, const ClientOptio
         "no interface card answered within {} ms (tried {}, starting with {} port {}): the "
         "cluster is not running or not reachable, or {} is not its key",
         options.connect_timeout.count(), config.interface_cards.size(), address.ip_address,
-        address.port, (cluster_directory / "cluster.key").string()));
+        address.port, source.key_file.string()));
   }
   implementation_->wait_until(compute_deadline(kRemainingCardsTimeout),
                               [&] { return core.is_fully_connected(); });

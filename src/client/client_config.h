@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <functional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -32,6 +33,20 @@ struct ClientConfig {
 
 /// Reads `cluster_directory`/client.toml. Throws std::runtime_error that names the file and key.
 ClientConfig load_client_config(const std::filesystem::path& cluster_directory);
+
+/// Where a client gets its configuration and its key.
+struct ClientSource {
+  /// Returns the current one, with at least one interface card, or throws std::runtime_error.
+  std::function<ClientConfig()> load_config;
+  std::filesystem::path key_file;
+};
+
+inline ClientSource make_client_source(const std::filesystem::path& cluster_directory) {
+  return {[directory = std::filesystem::absolute(cluster_directory)] {
+            return load_client_config(directory);
+          },
+          cluster_directory / "cluster.key"};
+}
 
 /// Replaces `cluster_directory`/client.toml atomically. Throws std::runtime_error.
 void save_client_config(const std::filesystem::path& cluster_directory, const ClientConfig& config);

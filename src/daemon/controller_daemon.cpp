@@ -98,6 +98,29 @@ class ControllerDaemon final : public AdminBackend, private Controller::Listener
     call_on_polling_thread([&] { reader(controller_); });
   }
 
+  ClientSource make_client_source() override {
+    const auto load_config = [this] {
+      ClientConfig client;
+      client.host = config_.address.host;
+      client.ip_address = config_.address.ip_address;
+      client.uses_shared_memory = config_.transport == "auto";
+      client.mtu = config_.mtu;
+      call_on_polling_thread([&] {
+        for (const Member& member : controller_.get_state().get_members()) {
+          if (member.role == MemberRole::kInterfaceCard && !member.is_embedded() &&
+              member.state != MemberState::kDead) {
+            client.interface_cards.push_back(member.address);
+          }
+        }
+      });
+      if (client.interface_cards.empty()) {
+        throw std::runtime_error("this controller knows no running interface card");
+      }
+      return client;
+    };
+    return {load_config, config_.key_file};
+  }
+
   void record_exit_statement(ExitStatement statement) override {
     call_on_polling_thread([&] { controller_.record_exit_statement(statement); });
   }

@@ -17,6 +17,12 @@ constexpr std::chrono::seconds kReconnectTimeout(30);
 
 }  // namespace
 
+void throw_unreadable_partition(PartitionId id) {
+  throw std::runtime_error(
+      fmt::format("no card has answered for partition {} in {} s, so the result is incomplete", id,
+                  kScanProgressTimeout.count()));
+}
+
 void ClusterReader::handle_messages(std::span<const InboundMessage> messages, TimePoint now) {
   for (const InboundMessage& message : messages) {
     const ByteReader reader(message.bytes);

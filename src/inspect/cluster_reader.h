@@ -27,6 +27,11 @@ class ProgressTimer {
   PeerLiveness liveness_;
 };
 
+/// How long a scan waits for any partition that it lacks.
+inline constexpr std::chrono::seconds kScanProgressTimeout(30);
+/// Throws the std::runtime_error of that timeout.
+[[noreturn]] void throw_unreadable_partition(PartitionId id);
+
 /// The base of the state machines that read from service cards. It keeps the list of those cards
 /// current by polling an interface card. process_timeouts() throws std::runtime_error if none
 /// answers.

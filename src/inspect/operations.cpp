@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "inspect/address_scan.h"
 #include "inspect/reader_endpoint.h"
 #include "inspect/record_commands.h"
 #include "inspect/table_scan.h"
@@ -9,6 +10,8 @@
 
 namespace flowring {
 namespace {
+
+using RecordSpan = std::span<const RecordSummary>;
 
 constexpr PositionRange kWholeRing{0, kPartitionCount* kPositionsPerPartition};
 constexpr Duration kLastEventsTimeout = std::chrono::seconds(2);
@@ -18,12 +21,11 @@ PositionRange get_position_range(FlowHash hash) {
   return {position, position + 1};
 }
 
-/// Calls `handle_records(const TableScan&, RecordFormatter&)` whenever the scan has records.
-/// Returns their count.
-template <typename Handler>
-std::uint64_t run_scan(ReaderEndpoint& endpoint, const ScanRequest& request,
-                       const OutputFormat& format, const Handler& handle_records) {
-  TableScan scan(request, endpoint.config.interface_cards, endpoint.transport);
+/// Calls `handle_records(RecordSpan, RecordFormatter&)` whenever `scan` has records. Returns their
+/// count.
+template <typename Scan, typename Handler>
+std::uint64_t run_scan(ReaderEndpoint& endpoint, Scan& scan, const OutputFormat& format,
+                       const Handler& handle_records) {
   endpoint.attach_reader(scan);
   DutyCycle duty_cycle(endpoint.transport, scan);
   RecordFormatter formatter(format);
@@ -32,12 +34,43 @@ std::uint64_t run_scan(ReaderEndpoint& endpoint, const ScanRequest& request,
     duty_cycle.run_or_wait_until(TimePoint::max());
     if (!scan.get_records().empty()) {
       formatter.add_device_paths(scan.get_device_paths());
-      handle_records(scan, formatter);
-      record_count += scan.get_records().size();
+      handle_records(scan.get_records(), formatter);
+      record_count += std::ranges::count_if(scan.get_records(), std::not_fn(has_ended));
       scan.clear_records();
     }
   }
   return record_count;
+}
+
+/// Returns the addresses of which every match of `query` has one, if it names any.
+std::optional<std::vector<AddressPrefix>> find_addresses(const Query& query) {
+  const RecordFilter& filter = query.filter;
+  const std::array addresses = get_addresses(filter.value);
+  const std::array masks = {filter.mask.source_address, filter.mask.destination_address};
+  Ipv6Address full_mask;
+  full_mask.fill(UINT8_MAX);
+  for (std::size_t index = 0; index < masks.size() && !query.addresses; ++index) {
+    if (masks[index] == mask_address(full_mask, addresses[index].length)) {
+      return std::vector{addresses[index]};
+    }
+  }
+  return query.addresses;
+}
+
+/// As run_scan(), with the faster of the scans that can answer `query`.
+template <typename Handler>
+std::uint64_t run_query(ReaderEndpoint& endpoint, const Query& query, bool is_deleting,
+                        const Handler& handle_records) {
+  if (std::optional addresses = find_addresses(query)) {
+    AddressScan scan(kPartitionCount, endpoint.config.interface_cards, endpoint.transport);
+    scan.start_scan(std::move(*addresses), query.filter,
+                    (is_deleting ? AddressScanRequest::kDeletionFlag : 0) |
+                        (query.addresses ? 0 : AddressScanRequest::kUrgentFlag));
+    return run_scan(endpoint, scan, query.format, handle_records);
+  }
+  TableScan scan({.range = kWholeRing, .filter = query.filter}, endpoint.config.interface_cards,
+                 endpoint.transport);
+  return run_scan(endpoint, scan, query.format, handle_records);
 }
 
 template <typename Address>
@@ -76,10 +109,9 @@ TraceResult trace_steps(const std::filesystem::path& directory, PacketSteps<Addr
 
 std::uint64_t list_records(const Query& query) {
   ReaderEndpoint endpoint(query.directory);
-  return run_scan(endpoint, {.range = kWholeRing, .filter = query.filter}, query.format,
-                  [&](const TableScan& scan, RecordFormatter& formatter) {
-                    write_standard_output(formatter.format_records(scan.get_records()));
-                  });
+  return run_query(endpoint, query, false, [&](RecordSpan records, RecordFormatter& formatter) {
+    write_standard_output(formatter.format_records(records));
+  });
 }
 
 std::uint64_t count_records(const std::filesystem::path& directory) {
@@ -104,23 +136,25 @@ std::uint64_t show_record_details(const Query& query) {
       });
   ScanRequest request{.range = get_position_range(hash), .filter = query.filter};
   request.header.flags = ScanRequest::kDetailsFlag;
-  return run_scan(
-      endpoint, request, query.format, [&](const TableScan& scan, RecordFormatter& formatter) {
-        write_standard_output(
-            formatter.format_details(scan.get_records().front(), scan.get_details().value()));
-      });
+  TableScan scan(request, endpoint.config.interface_cards, endpoint.transport);
+  return run_scan(endpoint, scan, query.format,
+                  [&](RecordSpan records, RecordFormatter& formatter) {
+                    write_standard_output(
+                        formatter.format_details(records.front(), scan.get_details().value()));
+                  });
 }
 
 std::uint64_t delete_matching_records(const Query& query, bool is_printed) {
   ReaderEndpoint endpoint(query.directory);
   Client client(query.directory);
-  return run_scan(endpoint, {.range = kWholeRing, .filter = query.filter}, query.format,
-                  [&](const TableScan& scan, RecordFormatter& formatter) {
-                    run_record_commands(client, PacketKind::kDeleteRecord, scan.get_records());
-                    if (is_printed) {
-                      write_standard_output(formatter.format_records(scan.get_records()));
-                    }
-                  });
+  return run_query(endpoint, query, true, [&](RecordSpan records, RecordFormatter& formatter) {
+    run_record_commands(client, PacketKind::kDeleteRecord, records);
+    if (is_printed) {
+      std::vector<RecordSummary> printed_records;
+      std::ranges::remove_copy_if(records, std::back_inserter(printed_records), has_ended);
+      write_standard_output(formatter.format_records(printed_records));
+    }
+  });
 }
 
 TraceResult trace_packet(const std::filesystem::path& directory, TracePacket packet,

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <filesystem>
 
+#include "conntrack/address_set.h"
 #include "inspect/event_printer.h"
 #include "inspect/trace_packet.h"
 
@@ -16,6 +17,8 @@ struct Query {
   std::filesystem::path directory;
   RecordFilter filter;
   OutputFormat format;
+  /// If set, a listed or deleted record must also have one of these at either end.
+  std::optional<std::vector<AddressPrefix>> addresses{};
 };
 
 // These return the number of matching records.

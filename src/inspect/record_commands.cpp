@@ -40,9 +40,11 @@ class CommandRunner {
     }
   }
 
-  std::vector<Verdict> run_commands(std::size_t max_pending_count) {
+  std::vector<Verdict> run_commands(std::size_t max_pending_count,
+                                    const std::function<void()>& check_interruption) {
     std::array<ResultGroup, 256> groups;
     while (get_unfinished_count() != 0) {
+      check_interruption();
       const TimePoint now = Clock::now();
       if (progress_timer_.has_expired(now, kProgressTimeout)) {
         throw std::runtime_error(fmt::format(
@@ -134,10 +136,13 @@ class CommandRunner {
 }  // namespace
 
 std::vector<Verdict> run_record_commands(Client& client, PacketKind kind,
-                                         std::span<const RecordSummary> records) {
+                                         std::span<const RecordSummary> records,
+                                         const CommandOptions& options) {
+  const std::size_t max_pending_count =
+      kind == PacketKind::kLoadRecord ? kMaxPendingLoadCount : kMaxPendingDeletionCount;
   return CommandRunner(client, kind, records)
-      .run_commands(kind == PacketKind::kLoadRecord ? kMaxPendingLoadCount
-                                                    : kMaxPendingDeletionCount);
+      .run_commands(std::min(max_pending_count, options.max_pending_count),
+                    options.check_interruption);
 }
 
 }  // namespace flowring

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstring>
+#include <functional>
 #include <span>
 #include <vector>
 
@@ -35,12 +36,20 @@ auto visit_descriptor(const RecordSummary& record, PacketKind kind, Visitor&& vi
                                 : visit(make_command_descriptor<Ipv6Address>(record, kind));
 }
 
+struct CommandOptions {
+  /// Lowers the limit on outstanding commands, which delay packets. At least 64.
+  std::size_t max_pending_count = SIZE_MAX;
+  /// Polled. It may throw to abandon the commands.
+  std::function<void()> check_interruption = [] {};
+};
+
 /// Sends a kDeleteRecord or kLoadRecord for each of `records`, and returns their verdicts, which
 /// follow replication. A command is repeated if it times out, or is refused for another reason than
 /// a full table. Throws std::runtime_error if that keeps happening. A command that has timed out
 /// and then finds a record gets (accept, unknown). The `device_path_id` of a loaded record is a
 /// path index of `client`.
 std::vector<Verdict> run_record_commands(Client& client, PacketKind kind,
-                                         std::span<const RecordSummary> records);
+                                         std::span<const RecordSummary> records,
+                                         const CommandOptions& options = {});
 
 }  // namespace flowring

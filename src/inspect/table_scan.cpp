@@ -1,9 +1,5 @@
 #include "inspect/table_scan.h"
 
-#include <stdexcept>
-
-#include <fmt/core.h>
-
 namespace flowring {
 namespace {
 
@@ -12,7 +8,6 @@ constexpr RingPosition kMaxCursorCount = 24;
 constexpr Duration kReplyTimeout = std::chrono::milliseconds(100);
 /// The pause between redirects while cards disagree on the owner.
 constexpr Duration kRedirectInterval = std::chrono::milliseconds(1);
-constexpr std::chrono::seconds kProgressTimeout(30);
 
 }  // namespace
 
@@ -77,10 +72,8 @@ void TableScan::handle_card_message(NodeId card, MessageType type, ByteReader re
 }
 
 TimePoint TableScan::send_requests(TimePoint now) {
-  if (!is_finished() && progress_timer_.has_expired(now, kProgressTimeout)) {
-    throw std::runtime_error(fmt::format(
-        "no card has answered for partition {} in {} s, so the result is incomplete",
-        cursors_.front().range.begin / kPositionsPerPartition, kProgressTimeout.count()));
+  if (!is_finished() && progress_timer_.has_expired(now, kScanProgressTimeout)) {
+    throw_unreadable_partition(cursors_.front().range.begin / kPositionsPerPartition);
   }
   TimePoint deadline = TimePoint::max();
   for (Cursor& cursor : cursors_) {

@@ -149,6 +149,8 @@ class ServiceCard::Implementation final : public MemberAgent::Listener {
         {"stream_item_count", peers_.get_sent_item_count()},
         {"discarded_write_count", stream_receiver_.get_discarded_write_count()},
         {"background_time_us", scheduler_.get_used_time() / std::chrono::microseconds(1)},
+        {"address_scan_partition_count",
+         inspection_server_.get_address_scanner().get_scanned_partition_count()},
         {"rejected_message_count", rejected_message_count_},
     });
     statistics.gauges.insert({
@@ -306,7 +308,8 @@ class ServiceCard::Implementation final : public MemberAgent::Listener {
     const TimePoint background_deadline = scheduler_.run_tasks(
         now, releaser_, promotion_sweeper_, limiter_.get_counter(), limiter_.get_rebuilder(),
         copy_sender_, copy_requester_, sweeper_, resizer_, flow_log_server_,
-        inspection_server_.get_scanner(), policy_sweeper_, replica_validator_, interim_reporter_);
+        inspection_server_.get_scanner(), inspection_server_.get_address_scanner(), policy_sweeper_,
+        replica_validator_, interim_reporter_);
     const TimePoint output_deadline = std::min(
         {flush_output(now), inspection_server_.serve_readers(now), limiter_.process_timeouts(now)});
     return loopback_.has_messages()

@@ -65,6 +65,11 @@ enum class MessageType : std::uint8_t {
   kFlowLogRequest = 80,
   kFlowLogReply = 81,
   kFlowLogAcknowledgement = 82,
+
+  // Between a service card and a reader of addresses (cluster/address_scan_messages.h).
+  kAddressChunk = 96,
+  kAddressScanRequest = 97,
+  kAddressScanReply = 98,
 };
 
 /// The start of every message. Integers on the wire are little-endian.

@@ -1,8 +1,10 @@
 // Any line either throws std::invalid_argument, or gives a record that each output format prints
-// as one line with the same tuple and devices.
+// as one line with the same tuple and devices. As an address list, it throws or gives prefixes that
+// survive normalization.
 #include <algorithm>
 
 #include "base/check.h"
+#include "inspect/address_list.h"
 #include "inspect/record_formatter.h"
 #include "inspect/record_parser.h"
 
@@ -16,9 +18,26 @@ std::string format_line(ListedRecord record, const OutputFormat& format) {
   return std::string(formatter.format_records({&record.summary, 1}));
 }
 
+void check_address_list(std::string_view text) {
+  std::vector<AddressPrefix> prefixes;
+  try {
+    prefixes = parse_address_list(text, "input");
+  } catch (const std::invalid_argument&) {
+    return;
+  }
+  std::vector<AddressPrefix> normalized_prefixes = prefixes;
+  normalize_prefixes(normalized_prefixes);
+  for (const AddressPrefix& prefix : prefixes) {
+    FLOWRING_CHECK(prefix.length <= get_address_bit_count(prefix.ip_version));
+    FLOWRING_CHECK(contains_either_address(
+        normalized_prefixes, {.source_address = prefix.address, .ip_version = prefix.ip_version}));
+  }
+}
+
 }  // namespace
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
+  check_address_list({reinterpret_cast<const char*>(data), size});
   std::optional<ListedRecord> record;
   try {
     record = parse_record_line({reinterpret_cast<const char*>(data), size});

@@ -5,6 +5,7 @@
 
 #include <numeric>
 
+#include "cluster/address_scan_messages.h"
 #include "cluster/cluster_state.h"
 #include "cluster/flow_log_messages.h"
 #include "cluster/inspection_messages.h"

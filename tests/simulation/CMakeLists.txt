@@ -9,7 +9,7 @@ target_link_libraries(simulator PRIVATE simulation)
 
 file(GLOB test_sources CONFIGURE_DEPENDS scenarios/*.cpp)
 add_executable(simulation_test ${test_sources})
-target_link_libraries(simulation_test PRIVATE simulation GTest::gmock_main)
+target_link_libraries(simulation_test PRIVATE simulation flowring_inspect GTest::gmock_main)
 foreach(shard_index RANGE 7)
   set(name simulation_scenario_test_${shard_index})
   add_test(NAME ${name} COMMAND simulation_test --gtest_filter=-RandomSeedTest.*)

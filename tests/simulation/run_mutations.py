@@ -51,6 +51,16 @@ MUTATIONS = {
         "reserve_message_space(0)"),
     "flow_log_lost_count": Edit(
         "service/flow_log/flow_log.cpp", "log.raise_lost_count(item.lost_count);", ""),
+    "purge_awaits_saved_deletions": Edit(
+        "service/inspection/address_scanner.cpp", "!is_deletion_saved(partition, table, slot)",
+        "false"),
+    "purge_includes_ended_records": Edit(
+        "service/inspection/address_scanner.cpp", "remaining_s || reader->is_deleting()",
+        "remaining_s"),
+    "purge_needs_authority": Edit(
+        "service/inspection/read_access.h", "executor.acquire_authority(partition, now) &&", ""),
+    "purge_needs_complete_copy": Edit(
+        "service/inspection/read_access.h", "&& partition.is_complete()", ""),
     "repair_memory_reserve": Edit(
         "cluster/capacity.cpp", "? 1 : find_limiting_host().limit_fraction;", "? 1 : 1;"),
     "undone_removal": Edit(

@@ -10,6 +10,14 @@ const Message* read_message(const InboundMessage& message) {
   return value != nullptr && value->header.type == Message{}.header.type ? value : nullptr;
 }
 
+/// A removed member's late messages must not make it a reader.
+bool is_reader_message(const InboundMessage& message) {
+  return read_message<ScanRequest>(message) != nullptr ||
+         read_message<AddressChunk>(message) != nullptr ||
+         read_message<AddressScanRequest>(message) != nullptr ||
+         read_message<EventSubscription>(message) != nullptr;
+}
+
 }  // namespace
 
 bool InspectionServer::handle_message(const InboundMessage& message, TimePoint now) {
@@ -17,18 +25,30 @@ bool InspectionServer::handle_message(const InboundMessage& message, TimePoint n
     expiry_times_[message.sender] = now + kReaderTimeout;
     return true;
   }
-  const auto* request = read_message<ScanRequest>(message);
-  const auto* subscription = read_message<EventSubscription>(message);
-  if ((request == nullptr && subscription == nullptr) ||
-      state_.find_member(message.sender) != nullptr) {
+  if (state_.find_member(message.sender) != nullptr || !is_reader_message(message)) {
     return false;
   }
   expiry_times_[message.sender] = now + kReaderTimeout;
-  if (request != nullptr) {
+  return dispatch_message(message, now);
+}
+
+bool InspectionServer::dispatch_message(const InboundMessage& message, TimePoint now) {
+  if (const auto* request = read_message<ScanRequest>(message)) {
     return scanner_.add_request(message.sender, *request, now);
   }
-  publisher_.update_subscription(message.sender, *subscription);
-  return true;
+  if (const auto* chunk = read_message<AddressChunk>(message)) {
+    return address_scanner_.add_addresses(message.sender, *chunk,
+                                          ByteReader(message.bytes.subspan(sizeof *chunk)));
+  }
+  if (const auto* request = read_message<AddressScanRequest>(message)) {
+    return address_scanner_.add_request(message.sender, *request,
+                                        ByteReader(message.bytes.subspan(sizeof *request)), now);
+  }
+  if (const auto* subscription = read_message<EventSubscription>(message)) {
+    publisher_.update_subscription(message.sender, *subscription);
+    return true;
+  }
+  return false;
 }
 
 void InspectionServer::handle_peer_event(const PeerEvent& event) {
@@ -52,6 +72,7 @@ TimePoint InspectionServer::serve_known_readers(TimePoint now) {
 
 void InspectionServer::remove_reader(NodeId reader) {
   expiry_times_.erase(reader);
+  address_scanner_.remove_reader(reader);
   publisher_.remove_subscriber(reader);
   flow_log_server_.remove_reader(reader);
   sink_.remove_peer(reader);

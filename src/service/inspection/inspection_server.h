@@ -3,6 +3,7 @@
 #include <map>
 
 #include "service/flow_log/flow_log_server.h"
+#include "service/inspection/address_scanner.h"
 #include "service/inspection/event_publisher.h"
 #include "service/inspection/record_scanner.h"
 
@@ -18,6 +19,7 @@ class InspectionServer {
       : state_(state),
         sink_(sink),
         scanner_(state, store, executor, policy, sink),
+        address_scanner_(state, store, executor, replicator, policy, sink),
         publisher_(replicator, events, sink),
         flow_log_server_(flow_log_server) {}
 
@@ -26,6 +28,7 @@ class InspectionServer {
   void handle_peer_event(const PeerEvent& event);
 
   RecordScanner& get_scanner() { return scanner_; }
+  AddressScanner& get_address_scanner() { return address_scanner_; }
 
   /// Sends events, and removes silent readers.
   /// Returns the latest time for the next call.
@@ -34,12 +37,14 @@ class InspectionServer {
   }
 
  private:
+  bool dispatch_message(const InboundMessage& message, TimePoint now);
   TimePoint serve_known_readers(TimePoint now);
   void remove_reader(NodeId reader);
 
   const ClusterState& state_;
   MessageSink& sink_;
   RecordScanner scanner_;
+  AddressScanner address_scanner_;
   EventPublisher publisher_;
   FlowLogServer& flow_log_server_;
   /// When each reader is removed unless it sends another message.

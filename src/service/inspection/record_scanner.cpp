@@ -1,6 +1,7 @@
 #include "service/inspection/record_scanner.h"
 
 #include "service/inspection/packet_tracer.h"
+#include "service/inspection/read_access.h"
 #include "service/inspection/remaining_time.h"
 
 namespace flowring {
@@ -29,7 +30,7 @@ bool RecordScanner::add_request(NodeId reader, const ScanRequest& request, TimeP
 StepWork RecordScanner::run_step(std::uint32_t /*entry_limit*/, TimePoint now) {
   const auto ready = std::find_if(queue_.begin(), queue_.end(), [&](const QueuedRequest& queued) {
     const Partition* partition = find_owned_partition(queued.request.range.begin);
-    return partition == nullptr || acquire_read_access(*partition, now) ||
+    return partition == nullptr || acquire_read_access(executor_, *partition, now) ||
            now - queued.arrival_time >= kAccessTimeout;
   });
   if (ready == queue_.end()) {
@@ -68,11 +69,6 @@ const Partition* RecordScanner::find_owned_partition(RingPosition position) cons
   return partition != nullptr && is_assigned_owner(partition->get_role()) ? partition : nullptr;
 }
 
-/// A scan asserts that no other record exists, so it needs what a miss needs (rules 2, 3 and 6).
-bool RecordScanner::acquire_read_access(const Partition& partition, TimePoint now) {
-  return executor_.acquire_authority(partition, now) && partition.is_complete();
-}
-
 /// Fills `records_` from a prefix of the request's range, and returns the end of that prefix.
 RingPosition RecordScanner::scan_positions(const ScanRequest& request, TimePoint now) {
   const KeyFilter<Ipv4Address> ipv4_filter(request.filter);
@@ -81,7 +77,7 @@ RingPosition RecordScanner::scan_positions(const ScanRequest& request, TimePoint
   for (std::int64_t entry_budget = kStepEntryCount;
        entry_budget > 0 && position < request.range.end;) {
     const Partition* partition = find_owned_partition(position);
-    if (partition == nullptr || !acquire_read_access(*partition, now)) {
+    if (partition == nullptr || !acquire_read_access(executor_, *partition, now)) {
       break;
     }
     if ((request.header.flags & ScanRequest::kTraceFlag) != 0) {

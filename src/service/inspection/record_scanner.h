@@ -39,7 +39,6 @@ class RecordScanner final : public BackgroundTask {
   };
 
   const Partition* find_owned_partition(RingPosition position) const;
-  bool acquire_read_access(const Partition& partition, TimePoint now);
   RingPosition scan_positions(const ScanRequest& request, TimePoint now);
   template <typename Address>
   void scan_table(const Partition& partition, const KeyFilter<Address>& key_filter,

@@ -39,6 +39,10 @@ inline constexpr CpuShare kScan{5, 20, 100};
 /// Records are lost if the exporter's reads fall behind.
 inline constexpr CpuShare kFlowLog{50, 40, 100};
 inline constexpr CpuShare kInterimRecords{5, 10};
+/// Purges may keep it running all the time. kLateAddressScan replaces it while a request is behind
+/// its schedule.
+inline constexpr CpuShare kAddressScan{3, 3, 100};
+inline constexpr CpuShare kLateAddressScan{20, 20, 100};
 /// A policy sweep for which a load waits, and one for which nothing does.
 inline constexpr CpuShare kPolicyLoad{5, 5, 33};
 inline constexpr CpuShare kRevalidation{5, 2};

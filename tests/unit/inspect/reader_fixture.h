@@ -71,4 +71,42 @@ class ReaderFixture {
   std::vector<std::unique_ptr<Process>> readers_;
 };
 
+inline void isolate_from_members(Cluster& cluster, CardId card_id) {
+  const Process* card = &cluster.get_member(card_id);
+  cluster.network.add_cut([card](const Process& sender, const Process& receiver, Channel) {
+    return (&sender == card || &receiver == card) && sender.name != "reader" &&
+           receiver.name != "reader";
+  });
+}
+
+inline void inject_random_fault(ReaderFixture& fixture) {
+  Cluster& cluster = fixture.cluster;
+  const CardId card_id = fixture.environment.random.draw_integer(1, 4);
+  MemberProcess& card = cluster.get_member(card_id);
+  const std::vector<std::function<void()>> faults = {
+      [&] { card.crash_process(false); },
+      [&] { card.crash_process(true); },
+      [&] { card.pause_process(true); },
+      [&] { cluster.add_member(MemberRole::kServiceCard); },
+      [&] {
+        cluster.submit_command(RemoveCardsCommand{{card_id}, ""});
+      },
+  };
+  fixture.environment.random.draw_element(faults)();
+}
+
+/// Pauses the owner of partition 0, and crashes its successor. Returns the paused card.
+inline MemberProcess& leave_incomplete_owner(ReaderFixture& fixture) {
+  Cluster& cluster = fixture.cluster;
+  const Assignment assignment = cluster.get_state().get_assignment(0);
+  fixture.cut_replication();
+  cluster.get_process(assignment.owner.holder).pause_process();
+  EXPECT_TRUE(fixture.environment.run_until(
+      [&] { return cluster.get_state().get_assignment(0).owner != assignment.owner; }, 5s));
+  cluster.get_process(assignment.replicas[0].holder).crash_process(true);
+  fixture.environment.run_for(50ms);
+  cluster.network.remove_all_cuts();
+  return cluster.get_process(assignment.owner.holder);
+}
+
 }  // namespace flowring::simulation

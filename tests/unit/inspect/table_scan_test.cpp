@@ -21,30 +21,6 @@ FlowIndexes list_flows(ReaderFixture& fixture) {
   return finish_scan(fixture, start_scan(fixture).reader);
 }
 
-void isolate_from_members(Cluster& cluster, CardId card_id) {
-  const Process* card = &cluster.get_member(card_id);
-  cluster.network.add_cut([card](const Process& sender, const Process& receiver, Channel) {
-    return (&sender == card || &receiver == card) && sender.name != "reader" &&
-           receiver.name != "reader";
-  });
-}
-
-void inject_random_fault(ReaderFixture& fixture) {
-  Cluster& cluster = fixture.cluster;
-  const CardId card_id = fixture.environment.random.draw_integer(1, 4);
-  MemberProcess& card = cluster.get_member(card_id);
-  const std::vector<std::function<void()>> faults = {
-      [&] { card.crash_process(false); },
-      [&] { card.crash_process(true); },
-      [&] { card.pause_process(true); },
-      [&] { cluster.add_member(MemberRole::kServiceCard); },
-      [&] {
-        cluster.submit_command(RemoveCardsCommand{{card_id}, ""});
-      },
-  };
-  fixture.environment.random.draw_element(faults)();
-}
-
 TEST(TableScan, lists_a_record_that_a_waiting_packet_keeps) {
   ReaderFixture fixture;
   Clients& clients = fixture.simulation.clients;
@@ -141,20 +117,12 @@ TEST(TableScan, isolated_former_owner_does_not_answer) {
 
 TEST(TableScan, incomplete_owner_answers_only_after_recovery) {
   ReaderFixture fixture;
-  Cluster& cluster = fixture.cluster;
   const FlowIndexes expected = fixture.open_flows(500);
-  const Assignment assignment = cluster.get_state().get_assignment(0);
-  fixture.cut_replication();
-  cluster.get_process(assignment.owner.holder).pause_process();
-  ASSERT_TRUE(fixture.environment.run_until(
-      [&] { return cluster.get_state().get_assignment(0).owner != assignment.owner; }, 5s));
-  cluster.get_process(assignment.replicas[0].holder).crash_process(true);
-  fixture.environment.run_for(50ms);
-  cluster.network.remove_all_cuts();
+  MemberProcess& paused_card = leave_incomplete_owner(fixture);
   const TableScan& scan = start_scan(fixture).reader;
   fixture.environment.run_for(5s);
   EXPECT_FALSE(scan.is_finished());
-  cluster.get_process(assignment.owner.holder).resume_process();
+  paused_card.resume_process();
   EXPECT_EQ(finish_scan(fixture, scan), expected);
 }
 
