@@ -30,6 +30,8 @@ The price is small batches: at 2 M a second, a partition gets 30 records a secon
 - **IPFIX has counts only in the end record.** Collectors add up a connection's records, and true deltas would take 32 more bytes for each connection.
 - **`conntrack -E` shares the events, not the storage.** It needs NEW and UPDATE within a millisecond and no controller, and a reader that is killed must leave nothing behind.
   It used to guess tuple reuse from the two values, which missed, for example, a SYN on a picked-up connection. The write now says whether its record is new.
+- **Logged packets have a second log in each partition,** with its own buffer. A card discards them while the stream is congested, and serves them only without a backlog
+  of connections. Their loss count is replicated lazily, because a write for each discarded packet would let a flood load the stream after all.
 
 ## What the simulator found
 

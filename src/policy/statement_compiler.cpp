@@ -11,8 +11,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr bool kDeliversLogs = false;
-
 constexpr std::pair<std::string_view, std::chrono::seconds> kPeriods[] = {
     {"second", 1s}, {"minute", 1min}, {"hour", 1h}, {"day", 24h}, {"week", 7 * 24h}};
 /// Linux uses it also for `burst 0 packets`.
@@ -144,10 +142,6 @@ std::vector<CompiledStatement> StatementCompiler::compile_statements(const RuleD
         statement.log = {allocate_id(rule_hash), declaration.log_prefix};
         if (declaration.log_group) {
           statement.log.group = parse_count(*declaration.log_group, 0, UINT16_MAX);
-        }
-        if (!kDeliversLogs) {
-          warnings_.push_back(
-              make_message(declaration.keyword, "has no effect: no packet is logged"));
         }
       } else if (declaration.key != nullptr) {
         statement.limit = compile_keyed_limit(declaration, table, table_name);

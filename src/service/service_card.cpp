@@ -362,9 +362,10 @@ class ServiceCard::Implementation final : public MemberAgent::Listener {
   Replicator replicator_{store_, peers_, policy_.get_rules()};
   ConnectionEvents connection_events_{store_, replicator_, policy_.get_rules()};
   FlowLog flow_log_;
+  PacketLogger packet_logger_{store_, policy_.get_rules(), flow_log_};
   OutputCommit output_commit_{store_, peers_, replicator_, replies_};
   RequestExecutor executor_{state_,   store_,  peers_,     replicator_, output_commit_,
-                            replies_, policy_, admission_, limiter_};
+                            replies_, policy_, admission_, limiter_,    packet_logger_};
   ShortPath short_path_{store_,  peers_,     replicator_, output_commit_, replies_,
                         policy_, admission_, limiter_,    executor_};
   FencedCards fenced_cards_{loopback_, state_};

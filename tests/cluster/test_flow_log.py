@@ -191,6 +191,60 @@ def test_full_buffer_counts_its_losses_and_spares_other_names(cluster, tmp_path)
     assert ("flow_records_lost", "critical") not in get_problems(cluster)
 
 
+@pytest.fixture
+def logging_policy(cluster, tmp_path):
+    policy = cluster.run("policy", "show").stdout
+    path = tmp_path / "log.nft"
+    path.write_text("""table inet t { chain c { type filter hook forward priority 0;
+        ct state established accept
+        udp dport 7 log prefix "%s\\ é: " drop
+        udp dport 8 limit rate 1/hour burst 3 packets log prefix "limited"
+        icmp type echo-reply log
+    }; }
+    """)
+    cluster.run("policy", "load", path)
+    yield
+    path.write_text(policy)
+    cluster.run("policy", "load", path)
+
+
+def test_log_statement_gives_the_packet_and_its_rule(cluster, logging_policy, tmp_path):
+    path = tmp_path / "flows.json"
+    exporter = start_exporter(cluster, "--json", path)
+    replay_packets(cluster, [
+        VOICE._replace(destination_port=7).build_udp(), WEB.get_reverse().build_icmp(0, 0, 9),
+        *[WEB._replace(destination_port=8).build_udp()] * 50,
+    ], "--iifname", "lan", "--oifname", "wan")
+    wait_until_exported(cluster)
+    stop_exporter(exporter)
+
+    denied, *limited, reply = sorted(read_records(path, "log"), key=lambda item: item["rule_line"])
+    assert denied.items() >= {
+        "source_address": VOICE.source, "destination_port": 7, "prefix": "%s\\ é: ",
+        "rule_line": 3, "verdict": "drop", "iifname": "lan", "oifname": "wan",
+    }.items()
+    assert [(record["prefix"], record["verdict"]) for record in limited] == [
+        ("limited", "accept")] * 3
+    assert reply.items() >= {
+        "source_address": WEB.destination, "icmp_type": 0, "icmp_id": 9, "prefix": ""}.items()
+
+
+def test_logged_packets_displace_no_connection(cluster, logging_policy, tmp_path):
+    path = tmp_path / "flows.json"
+    stop_exporter(start_exporter(cluster, "--json", path))
+    cluster.run("settings", "set", "flow_log_buffer_kib=64")
+    replay_packets(cluster, [
+        WEB._replace(source_port=port, destination_port=7).build_udp() for port in range(5000)])
+    end_flows(cluster, range(500))
+    exporter = start_exporter(cluster, "--json", path)
+    wait_until_exported(cluster)
+    stop_exporter(exporter)
+
+    [status] = cluster.run_json("export", "list")
+    assert (len(read_records(path)), status["lost_record_count"]) == (500, 0)
+    assert status["lost_log_record_count"] == 5000 - len(read_records(path, "log")) > 4000
+
+
 def find_udp_port():
     with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as probe:
         probe.bind(("127.0.0.1", 0))

@@ -106,7 +106,7 @@ class ShortPath {
       if (executor_.may_outlast_grace_period(origin, now)) [[unlikely]] {
         return std::nullopt;
       }
-      count_miss(decision, statements, origin, nullptr, now);
+      count_miss(request, decision, statements, origin, nullptr, now);
       return count_verdict(decision.verdict);
     }
     PartitionHeader& header = store_.get_header(store_.to_partition(request.id));
@@ -118,7 +118,7 @@ class ShortPath {
         refusal != kAdmitted) [[unlikely]] {
       return refuse_record(request, refusal, now);
     }
-    count_miss(decision, statements, origin, &request.id, now);
+    count_miss(request, decision, statements, origin, &request.id, now);
     if (is_stream_payload(request)) [[unlikely]] {
       replicator_.record_order_dependent_write(store_.get_partition(header), now);
     }
@@ -192,10 +192,14 @@ class ShortPath {
     return verdict;
   }
 
-  void count_miss(const Decision& decision, const PacketStatements& statements,
-                  const RequestOrigin& origin, const FlowId* created_id, TimePoint now) {
+  template <typename Address>
+  void count_miss(const Request<Address>& request, const Decision& decision,
+                  const PacketStatements& statements, const RequestOrigin& origin,
+                  const FlowId* created_id, TimePoint now) {
     policy_.count_rule_hits(decision.rule_index);
     if (limiter_.has_statements()) {
+      executor_.get_logger().log_packet(statements.get_log_indexes(), request,
+                                        origin.device_path_id, decision.verdict, now);
       limiter_.commit_packet(statements, origin, false, created_id, now);
     }
   }

@@ -147,7 +147,8 @@ void FlowLog::add_record(PartitionHeader& header, FlowRecord& record, TimePoint 
       store_.get_partition_id(header),
       record.event == FlowEvent::kLog ? FlowLogKind::kPackets : FlowLogKind::kConnections);
   for (ExporterLog& exporter : exporters_) {
-    if (has_room(exporter, index, record)) {
+    if (has_room(exporter, index, record) &&
+        (record.event != FlowEvent::kLog || admit_background_item(header))) {
       ByteSpan stored;
       exporter.update_log(
           index, [&](PartitionLog& log) { stored = log.append_record(record, header.term); });
@@ -164,6 +165,19 @@ void FlowLog::add_record(PartitionHeader& header, FlowRecord& record, TimePoint 
       }
     }
   }
+}
+
+/// Verdicts wait for the streams, so a flood of logged packets must not lengthen their queues.
+bool FlowLog::admit_background_item(const PartitionHeader& header) {
+  bool is_admitted = true;
+  store_.visit_remote_copies(header, [&](const RemoteCopy& remote) {
+    ServicePeer& peer = peers_.get_peer(remote.peer);
+    is_admitted &= !peer.stream.is_congested() && peer.backlog.admits_background_item();
+    if (is_admitted) {
+      peer.backlog.record_background_item();
+    }
+  });
+  return is_admitted;
 }
 
 bool FlowLog::has_room(const ExporterLog& exporter, FlowLogIndex index,

@@ -49,6 +49,7 @@ class FlowLog final : private ConnectionEvents::Listener {
   void handle_unsaved_entry(Partition& partition, const RecordSummary& summary) override;
   std::int64_t get_unix_time_ms(TimePoint now);
   void add_record(PartitionHeader& header, FlowRecord& record, TimePoint now);
+  bool admit_background_item(const PartitionHeader& header);
   bool has_room(const ExporterLog& exporter, FlowLogIndex index, const FlowRecord& record) const;
   void replicate_change(const ExporterLog& exporter, FlowLogIndex index, ByteSpan records);
   void send_item(ServicePeer& peer, ItemHeader header, ExporterId exporter_id, FlowLogKind kind,

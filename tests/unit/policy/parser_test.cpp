@@ -191,11 +191,11 @@ TEST(ParserTest, constructs_that_change_no_verdict_get_a_warning) {
   const auto has_text = [](std::size_t line, const char* start) {
     return testing::FieldsAre("", line, StartsWith(start));
   };
-  EXPECT_THAT(policy->get_warnings(),
-              testing::ElementsAre(has_text(5, "'chain input': skipped"),
-                                   has_text(6, "'chain local': skipped"),
-                                   has_text(9, "'flow add @fast'"), has_text(10, "'log'"),
-                                   has_text(10, "'limit': the rule logs no established packet")));
+  EXPECT_THAT(
+      policy->get_warnings(),
+      testing::ElementsAre(has_text(5, "'chain input': skipped"),
+                           has_text(6, "'chain local': skipped"), has_text(9, "'flow add @fast'"),
+                           has_text(10, "'limit': the rule logs no established packet")));
   EXPECT_EQ(policy->evaluate(PolicyQuery<Ipv4Address>{}), (PolicyMatch{false, 2}));
 }
 
