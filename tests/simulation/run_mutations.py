@@ -406,6 +406,18 @@ MUTATIONS = {
         "match->age < -kMinRetransmissionInterval"),
     "challenge_rate": Edit("service/admission/syn_challenger.cpp", "--token_count_;", ""),
     "reply_opt_in": Edit("client/client_core.cpp", "&& !sends_replies_", "&& false"),
+    "limit_directive_age": Edit(
+        "service/limits/tracked_subscribers.h", "limited_until = report_time +",
+        "limited_until = now +"),
+    "limit_poll_version": Edit(
+        "service/limits/connection_counter.cpp", "|| header->term > count_->poll.ring_version", ""),
+    "limit_takeover": Edit(
+        "service/limits/index_rebuilder.cpp", "if (is_owned && !is_owned_[id]) {", "if (false) {"),
+    "limit_resent_token": Edit(
+        "service/limits/limiter.h", "if (!reached.limit->is_count() && !is_resent) {",
+        "if (!reached.limit->is_count() && (is_resent || !is_resent)) {"),
+    "limit_resent_position": Edit(
+        "conntrack/resent_packet.h", "|| !rules.policy->get_limits().empty()", ""),
 }
 
 

@@ -2,8 +2,10 @@
 
 #include <arpa/inet.h>
 
+#include <algorithm>
 #include <array>
 #include <bit>
+#include <cmath>
 
 #include "base/clock.h"
 
@@ -43,7 +45,21 @@ void ActiveLimits::set_limits(const std::vector<Limit>& limits) {
       ++id;
     }
     limits_.push_back({id, salt, static_cast<double>(limit.count) / to_seconds(limit.period),
-                       static_cast<double>(limit.burst), limit});
+                       static_cast<double>(limit.burst), 0, false, limit});
+  }
+}
+
+void ActiveLimits::set_share(double share) {
+  // Below the range of the index's counters.
+  constexpr double kMaxThreshold = 16'384;
+  share_ = share;
+  for (ActiveLimit& limit : limits_) {
+    const double allowance =
+        share * (limit.is_count() ? static_cast<double>(limit.definition.count)
+                                  : std::max(limit.burst, limit.tokens_per_second));
+    limit.card_threshold =
+        static_cast<std::uint32_t>(std::ceil(std::clamp(allowance, kMinAllowance, kMaxThreshold)));
+    limit.needs_early_tracking = allowance < kMinAllowance;
   }
 }
 

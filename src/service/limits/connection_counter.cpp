@@ -23,13 +23,13 @@ FlowId to_partial_id(FlowReference reference) { return {{reference & kFlowRefere
 
 }  // namespace
 
-void ConnectionCounter::configure(std::uint64_t record_limit, double share,
-                                  std::size_t card_count) {
-  share_ = share;
+void ConnectionCounter::configure(std::uint64_t record_limit, std::size_t card_count) {
+  family_limits_ = {};
   subscribers_.set_max_count(compute_max_tracked_subscriber_count(record_limit));
   std::uint64_t min_limit = UINT64_MAX;
   for (const ActiveLimit& limit : limits_.get_limits()) {
     if (limit.is_count()) {
+      family_limits_[static_cast<std::size_t>(limit.definition.is_ipv6)].push_back(&limit);
       min_limit = std::min(min_limit, limit.definition.count);
     }
   }
@@ -46,27 +46,35 @@ double ConnectionCounter::get_threshold(const Subscriber& subscriber, const Acti
                                         TimePoint now) const {
   // The tolerance covers the rounding of `threshold_factor`.
   constexpr double kTolerance = 1 - 1e-6;
-  return now < subscriber.allowance_end_time ? static_cast<double>(limit.definition.count) *
-                                                   share_ * subscriber.threshold_factor * kTolerance
-                                             : static_cast<double>(limit.definition.count) * share_;
+  const double card_limit = static_cast<double>(limit.definition.count) * limits_.get_share();
+  return now < subscriber.allowance_end_time
+             ? card_limit * subscriber.threshold_factor * kTolerance
+             : std::max(card_limit, subscribers_.has_ample_room() ? 0 : kMinAllowance);
 }
 
 /// Returns nullptr if there is no room.
 ConnectionCounter::Subscriber* ConnectionCounter::track_subscriber(SubscriberId id,
                                                                    const ActiveLimit& limit,
                                                                    TimePoint now) {
-  Subscriber* subscriber = subscribers_.add_subscriber(id, limit.id);
-  if (subscriber != nullptr) {
+  const auto [subscriber, is_new] = subscribers_.find_or_add_subscriber(id, limit.id);
+  if (is_new) {
     index_.find_references(id, subscriber->references);
     listed_count_ += subscriber->references.size();
+    subscriber->max_open_count = subscriber->references.size();
     subscriber->expiry_time = now + kTrackingDuration;
   }
   return subscriber;
 }
 
-void ConnectionCounter::add_tracked_connection(Subscriber& subscriber, const ActiveLimit& limit,
+void ConnectionCounter::add_tracked_connection(SubscriberId id, const ActiveLimit& limit,
                                                FlowReference reference, TimePoint now) {
   constexpr std::size_t kMinUnsortedCount = 64;
+  Subscriber* tracked = track_subscriber(id, limit, now);
+  if (tracked == nullptr) {
+    append_to_index(id, reference);
+    return;
+  }
+  Subscriber& subscriber = *tracked;
   if (get_reference_count() < max_reference_count_) {
     std::vector<FlowReference>& references = subscriber.references;
     if (references.size() == references.capacity()) {
@@ -95,8 +103,7 @@ void ConnectionCounter::queue_subscriber(Subscriber& subscriber) {
 
 void ConnectionCounter::handle_poll(NodeId aggregator, const LimitPoll& poll,
                                     const ActiveLimit& limit, TimePoint now) {
-  Subscriber* subscriber = subscribers_.find_subscriber(poll.subscriber);
-  subscriber = subscriber != nullptr ? subscriber : track_subscriber(poll.subscriber, limit, now);
+  Subscriber* subscriber = track_subscriber(poll.subscriber, limit, now);
   if (subscriber == nullptr) {
     outbox_.add_item(aggregator, LimitReport{poll.subscriber, poll.limit, poll.round});
     return;
@@ -113,8 +120,8 @@ void ConnectionCounter::handle_directive(const LimitDirective& directive, const 
   }
   subscriber->apply_directive(directive, now);
   // The thresholds of all cards add up to the limit.
-  const double card_limit = static_cast<double>(limit.definition.count) * share_;
-  const double threshold = subscriber->reported_count + directive.headroom * share_;
+  const double card_limit = static_cast<double>(limit.definition.count) * limits_.get_share();
+  const double threshold = subscriber->reported_count + directive.headroom * limits_.get_share();
   subscriber->threshold_factor = static_cast<float>(card_limit > 0 ? threshold / card_limit : 1);
   subscriber->allowance_end_time = now + kTrackingDuration;
   subscriber->min_recount = subscriber->reported_count + 1;
@@ -241,8 +248,7 @@ ConnectionCounter::FlowStatus ConnectionCounter::examine_flow(SubscriberId id,
     const bool is_subscriber_flow =
         partition.get_table(is_ipv6).read_entry(*slot, [&](const auto& entry) {
           has_expired = has_entry_expired(partition, entry.key, value, rules_, now);
-          return is_verified ||
-                 std::ranges::count(find_reached_limits(entry), id, &ReachedLimit::subscriber) != 0;
+          return is_verified || reaches_limit(entry, id);
         });
     if (!is_subscriber_flow) {
       return FlowStatus::kGone;

@@ -36,17 +36,22 @@ class ConnectionCounter final : public BackgroundTask {
  public:
   ConnectionCounter(const PartitionStore& store, const TrackerRules& rules,
                     const ActiveLimits& limits, LimitOutbox& outbox)
-      : store_(store), rules_(rules), limits_(limits), outbox_(outbox) {}
+      : store_(store),
+        rules_(rules),
+        limits_(limits),
+        outbox_(outbox),
+        index_(store.get_table_context().get_memory()) {}
 
-  /// `share` is the fraction of the partitions that this card owns.
-  void configure(std::uint64_t record_limit, double share, std::size_t card_count);
+  void configure(std::uint64_t record_limit, std::size_t card_count);
   /// Returns true if the policy has a count.
   bool is_enabled() const { return max_reference_count_ != 0; }
 
   void prefetch_counter(SubscriberId id) const { index_.prefetch_counter(id); }
 
-  bool is_exceeded(const ReachedLimit& reached, TimePoint now) {
+  /// Sets `reached.tracked`.
+  bool is_exceeded(ReachedLimit& reached, TimePoint now) {
     Subscriber* subscriber = subscribers_.find_subscriber(reached.subscriber);
+    reached.tracked = subscriber;
     if (subscriber != nullptr && now >= subscriber->poll_deadline) [[unlikely]] {
       subscriber->send_alert(outbox_, now);
     }
@@ -56,23 +61,24 @@ class ConnectionCounter final : public BackgroundTask {
 
   /// May be repeated for a connection.
   void add_connection(const ReachedLimit& reached, const FlowId& id, TimePoint now) {
-    Subscriber* subscriber = subscribers_.find_subscriber(reached.subscriber);
-    if (subscriber != nullptr) [[unlikely]] {
-      add_tracked_connection(*subscriber, *reached.limit, to_flow_reference(id), now);
-    } else if (append_to_index(reached.subscriber, to_flow_reference(id)) >=
-               std::min(get_default_threshold(*reached.limit), kMaxUntrackedCount)) [[unlikely]] {
-      if (subscriber = track_subscriber(reached.subscriber, *reached.limit, now);
-          subscriber != nullptr) {
-        queue_subscriber(*subscriber);
-      }
+    if (reached.tracked == nullptr && stays_untracked(reached.subscriber, *reached.limit)) {
+      append_to_index(reached.subscriber, to_flow_reference(id));
+    } else {
+      add_tracked_connection(reached.subscriber, *reached.limit, to_flow_reference(id), now);
     }
   }
-  /// As add_connection(), for each count that the first packet of the live `entry` reaches.
+  /// As add_connection(), for each count that the first packet of the live `entry` reaches. The
+  /// index may get others too, which saves evaluating the policy.
   template <typename Address>
   void add_record(const Entry<Address>& entry, const FlowId& id, TimePoint now) {
-    for (const ReachedLimit& reached : find_reached_limits(entry)) {
-      if (reached.limit->is_count()) {
-        add_connection(reached, id, now);
+    for (const ActiveLimit* limit : family_limits_[std::size_t{kIsIpv6<Address>}]) {
+      const SubscriberId subscriber = limit->hash_subscriber(limit->definition.make_key(make_query(
+          entry.key, entry.value.is_opener_reversed(), kUnnamedDevicePath, TrackingState::kNew)));
+      if (stays_untracked(subscriber, *limit) &&
+          subscribers_.find_subscriber(subscriber) == nullptr) {
+        append_to_index(subscriber, to_flow_reference(id));
+      } else if (reaches_limit(entry, subscriber)) {
+        add_tracked_connection(subscriber, *limit, to_flow_reference(id), now);
       }
     }
   }
@@ -98,9 +104,6 @@ class ConnectionCounter final : public BackgroundTask {
   }
 
  private:
-  /// Below the range of the index's counters.
-  static constexpr double kMaxUntrackedCount = 16'384;
-
   struct Poll {
     NodeId aggregator = kNoNode;
     std::uint32_t round = 0;
@@ -141,33 +144,33 @@ class ConnectionCounter final : public BackgroundTask {
 
   enum class FlowStatus : std::uint8_t { kGone, kUncounted, kOpen };
 
-  /// With a threshold of 1, every subscriber would be tracked.
-  double get_default_threshold(const ActiveLimit& limit) const {
-    return std::max(static_cast<double>(limit.definition.count) * share_, 2.0);
+  /// Returns true if one more connection leaves the subscriber below the card's share.
+  bool stays_untracked(SubscriberId id, const ActiveLimit& limit) const {
+    return index_.get_count(id) + 1 < limit.card_threshold &&
+           !(limit.needs_early_tracking && subscribers_.has_ample_room());
   }
   double get_threshold(const Subscriber& subscriber, const ActiveLimit& limit, TimePoint now) const;
 
-  /// Returns 0 if the index is full.
-  std::uint16_t append_to_index(SubscriberId id, FlowReference reference) {
+  void append_to_index(SubscriberId id, FlowReference reference) {
     ++appended_count_;
-    if (get_reference_count() >= max_reference_count_) [[unlikely]] {
+    if (get_reference_count() < max_reference_count_) [[likely]] {
+      index_.append_entry(id, reference);
+    } else {
       ++unindexed_count_;
-      return 0;
     }
-    return index_.append_entry(id, reference);
   }
 
   template <typename Address>
-  std::span<const ReachedLimit> find_reached_limits(const Entry<Address>& entry) {
+  bool reaches_limit(const Entry<Address>& entry, SubscriberId id) {
     statements_.start_packet(limits_);
     find_opening_match(*rules_.policy, entry.key, entry.value, entry.device_path_id, rules_,
                        &statements_);
-    return statements_.get_reached_limits();
+    return std::ranges::count(statements_.get_reached_limits(), id, &ReachedLimit::subscriber) != 0;
   }
 
   Subscriber* track_subscriber(SubscriberId id, const ActiveLimit& limit, TimePoint now);
-  void add_tracked_connection(Subscriber& subscriber, const ActiveLimit& limit,
-                              FlowReference reference, TimePoint now);
+  void add_tracked_connection(SubscriberId id, const ActiveLimit& limit, FlowReference reference,
+                              TimePoint now);
   void queue_subscriber(Subscriber& subscriber);
   void start_count(Subscriber& subscriber);
   void continue_count(Subscriber& subscriber, const ActiveLimit& limit, std::size_t count,
@@ -179,7 +182,8 @@ class ConnectionCounter final : public BackgroundTask {
   const TrackerRules& rules_;
   const ActiveLimits& limits_;
   LimitOutbox& outbox_;
-  double share_ = 0;
+  /// The counts of IPv4, then of IPv6.
+  std::array<std::vector<const ActiveLimit*>, 2> family_limits_;
   std::size_t max_reference_count_ = 0;
   ConnectionIndex index_;
   TrackedSubscribers<Subscriber> subscribers_;

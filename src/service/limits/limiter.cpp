@@ -19,10 +19,15 @@ void Limiter::handle_state_change(const StateChange& change) {
     return;
   }
   const std::uint64_t record_limit = store_.get_table_context().get_entry_limit();
-  const double share =
-      static_cast<double>(store_.get_owned_partition_count()) / store_.get_partition_count();
-  rates_.configure(record_limit, share);
-  counter_.configure(record_limit, share, count_reachable_service_cards(state_.get_members()));
+  const std::size_t card_count =
+      std::max<std::size_t>(count_reachable_service_cards(state_.get_members()), 1);
+  // A card that joins or drains would otherwise track ordinary subscribers. The other cards still
+  // find those at a limit.
+  limits_.set_share(std::max(
+      static_cast<double>(store_.get_owned_partition_count()) / store_.get_partition_count(),
+      0.5 / static_cast<double>(card_count)));
+  rates_.configure(record_limit);
+  counter_.configure(record_limit, card_count);
   rebuilder_.handle_state_change(change.partitions, has_new_rules);
   aggregator_.configure(record_limit);
 }

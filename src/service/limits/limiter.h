@@ -64,14 +64,11 @@ class Limiter {
   /// if there is none. A count never applies to a packet that continues a record.
   bool find_exceeded_limit(PacketStatements& statements, const Decision& decision,
                            const RequestOrigin& origin, bool is_resent, TimePoint now) {
-    const bool continues_record =
-        (decision.change == RecordChange::kLocal || decision.change == RecordChange::kWrite) &&
-        !decision.is_new_record;
-    for (const ReachedLimit& reached : statements.get_reached_limits()) {
+    for (ReachedLimit& reached : statements.get_reached_limits()) {
       if ((reached.limit->is_count()
-               ? !continues_record && counter_.is_exceeded(reached, now)
+               ? counter_.is_exceeded(reached, now) && !continues_record(decision)
                : rates_.is_exceeded(reached, origin.packet_number, is_resent, now)) &&
-          !statements.is_exceeded(*reached.limit)) [[unlikely]] {
+          !reached.is_exceeded) [[unlikely]] {
         statements.mark_exceeded(*reached.limit);
         return true;
       }
@@ -84,12 +81,11 @@ class Limiter {
   void commit_packet(const PacketStatements& statements, const RequestOrigin& origin,
                      bool is_resent, const FlowId* created_id, TimePoint now) {
     for (const ReachedLimit& reached : statements.get_reached_limits()) {
-      const bool is_exceeded = statements.is_exceeded(*reached.limit);
-      if (is_exceeded) [[unlikely]] {
+      if (reached.is_exceeded) [[unlikely]] {
         record_excess(reached);
       }
       if (!reached.limit->is_count() && !is_resent) {
-        rates_.count_packet(reached, !is_exceeded, origin.first_send_ms, now);
+        rates_.count_packet(reached, origin.first_send_ms, now);
       } else if (reached.limit->is_count() && created_id != nullptr) {
         counter_.add_connection(reached, *created_id, now);
       }
@@ -104,6 +100,10 @@ class Limiter {
     std::uint64_t packet_count;
   };
 
+  static bool continues_record(const Decision& decision) {
+    return (decision.change == RecordChange::kLocal || decision.change == RecordChange::kWrite) &&
+           !decision.is_new_record;
+  }
   template <typename Item, typename Function>
   bool handle_items(ByteReader reader, const Function& handle_item);
   TimePoint process_limit_timeouts(TimePoint now);
@@ -118,7 +118,7 @@ class Limiter {
   std::shared_ptr<const std::string> policy_text_;
   ActiveLimits limits_;
   LimitOutbox outbox_;
-  RateMeter rates_{limits_, outbox_};
+  RateMeter rates_{limits_, outbox_, store_.get_table_context().get_memory()};
   ConnectionCounter counter_{store_, rules_, limits_, outbox_};
   IndexRebuilder rebuilder_{store_, counter_};
   LimitAggregator aggregator_;

@@ -9,8 +9,6 @@ using namespace std::chrono_literals;
 
 /// The error of a packet's time, which has whole milliseconds.
 constexpr Duration kTimeTolerance = 2ms;
-/// With a lower allowance, nearly every packet would cause a poll.
-constexpr double kMinAllowance = 2;
 constexpr Duration kMinTrackingDuration = 1s;
 
 TimePoint to_time_point(std::uint32_t past_ms, TimePoint now) {
@@ -22,13 +20,12 @@ TimePoint to_time_point(std::uint32_t past_ms, TimePoint now) {
 
 }  // namespace
 
-void RateMeter::configure(std::uint64_t record_limit, double share) {
-  share_ = share;
+void RateMeter::configure(std::uint64_t record_limit) {
   subscribers_.set_max_count(compute_max_tracked_subscriber_count(record_limit));
   const bool has_rate = !std::ranges::all_of(limits_.get_limits(), &ActiveLimit::is_count);
   if (const std::size_t count = has_rate ? compute_rate_cell_count(record_limit) : 0;
       count != cells_.size()) {
-    cells_ = std::vector<Cell>(count);
+    cells_ = std::pmr::vector<Cell>(count, cells_.get_allocator());
   }
 }
 
@@ -40,20 +37,24 @@ bool RateMeter::lacks_token(const Subscriber& subscriber, const ActiveLimit& lim
 void RateMeter::update_cell(Cell& cell, const ReachedLimit& reached, std::uint32_t send_ms,
                             TimePoint now) {
   const ActiveLimit& limit = *reached.limit;
-  const auto tag = static_cast<std::uint32_t>(reached.subscriber);
+  const std::uint32_t tag = Cell::get_tag(reached.subscriber);
   const TimePoint start_time = to_time_point(cell.start_ms, now);
   const TimePoint send_time = to_time_point(send_ms, now);
   const double level = LeakyBucket{static_cast<double>(cell.count), start_time}.get_level(
-      limit.tokens_per_second * share_, std::max(send_time, start_time));
+      limit.tokens_per_second * limits_.get_share(), std::max(send_time, start_time));
   if (cell.tag == tag && level > 0) {
-    cell = {tag, send_time < start_time ? send_ms : cell.start_ms, cell.count + 1};
-    if (level + 1 <= std::max(std::min(limit.burst * share_, limit.burst - 1), kMinAllowance)) {
+    cell = {tag, std::min<std::uint32_t>(cell.count + 1, Cell::kMaxCount),
+            send_time < start_time ? send_ms : cell.start_ms};
+    if (cell.count < Cell::kMaxCount &&
+        level + 1 <=
+            std::max(std::min(limit.burst * limits_.get_share(), limit.burst - 1), kMinAllowance)) {
       return;
     }
   } else {
     // Of two subscribers, the cell keeps the one that is nearer to its allowance.
-    cell = cell.tag != tag && level > 1 && limit.has_key() ? cell : Cell{tag, send_ms, 1};
-    if (limit.has_key()) {
+    cell =
+        cell.tag != tag && level > 1 && !is_tracked_at_once(limit) ? cell : Cell{tag, 1, send_ms};
+    if (!is_tracked_at_once(limit)) {
       return;
     }
   }
@@ -65,18 +66,17 @@ void RateMeter::update_cell(Cell& cell, const ReachedLimit& reached, std::uint32
 /// Moves the packets of the subscriber's cell, if it has one. Returns nullptr if there is no room.
 RateMeter::Subscriber* RateMeter::track_subscriber(SubscriberId id, const ActiveLimit& limit,
                                                    TimePoint now) {
-  Subscriber* subscriber = subscribers_.add_subscriber(id, limit.id);
-  if (subscriber == nullptr) {
-    return nullptr;
+  const auto [subscriber, is_new] = subscribers_.find_or_add_subscriber(id, limit.id);
+  if (!is_new) {
+    return subscriber;
   }
   subscriber->headroom = limit.burst;
   subscriber->expiry_time = now + kMinTrackingDuration;
-  if (Cell& cell = cells_[to_cell_index(id)];
-      cell.tag == static_cast<std::uint32_t>(id) && cell.count != 0) {
+  if (Cell& cell = cells_[to_cell_index(id)]; cell.tag == Cell::get_tag(id) && cell.count != 0) {
     const LeakyBucket bucket{static_cast<double>(cell.count), to_time_point(cell.start_ms, now)};
     subscriber->local_bucket = {std::min(bucket.level, limit.burst), bucket.time};
     subscriber->share_bucket = bucket;
-    if (bucket.get_level(limit.tokens_per_second * share_, now) > 0) {
+    if (bucket.get_level(limit.tokens_per_second * limits_.get_share(), now) > 0) {
       subscriber->packet_count = subscriber->admitted_count = cell.count;
       subscriber->oldest_packet_time = bucket.time;
     }
@@ -95,7 +95,7 @@ void RateMeter::count_tracked_packet(Subscriber& subscriber, const ActiveLimit& 
   }
   if (is_admitted) {
     ++subscriber.admitted_count;
-    subscriber.share_bucket.take_token(limit.tokens_per_second * share_, send_time);
+    subscriber.share_bucket.take_token(limit.tokens_per_second * limits_.get_share(), send_time);
     // Packets that another interface card has delayed are no burst.
     if (send_time + kTimeTolerance >= subscriber.local_bucket.time) {
       subscriber.local_bucket.take_token(limit.tokens_per_second, send_time);
@@ -113,10 +113,10 @@ void RateMeter::alert_if_needed(Subscriber& subscriber, const ActiveLimit& limit
   constexpr double kMaxSlackSeconds = 1;
   // This bounds the polls of a high rate.
   constexpr double kMinSlackSeconds = 0.05;
-  const double rate = limit.tokens_per_second * share_;
+  const double rate = limit.tokens_per_second * limits_.get_share();
   const double allowance =
-      std::max({subscriber.headroom * share_, std::min(kMinAllowance, rate * kMaxSlackSeconds),
-                rate * kMinSlackSeconds});
+      std::max({subscriber.headroom * limits_.get_share(),
+                std::min(kMinAllowance, rate * kMaxSlackSeconds), rate * kMinSlackSeconds});
   const LeakyBucket& bucket = subscriber.share_bucket;
   if (now >= subscriber.poll_deadline ||
       (subscriber.admitted_count != 0 && bucket.get_level(rate, bucket.time) > allowance)) {
@@ -126,8 +126,7 @@ void RateMeter::alert_if_needed(Subscriber& subscriber, const ActiveLimit& limit
 
 void RateMeter::handle_poll(NodeId aggregator, const LimitPoll& poll, const ActiveLimit& limit,
                             TimePoint now) {
-  Subscriber* subscriber = subscribers_.find_subscriber(poll.subscriber);
-  subscriber = subscriber != nullptr ? subscriber : track_subscriber(poll.subscriber, limit, now);
+  Subscriber* subscriber = track_subscriber(poll.subscriber, limit, now);
   if (subscriber == nullptr) {
     outbox_.add_item(aggregator, LimitReport{poll.subscriber, poll.limit, poll.round});
     return;

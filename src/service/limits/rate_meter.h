@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory_resource>
 #include <vector>
 
 #include "base/prefetch.h"
@@ -16,33 +17,36 @@ namespace flowring {
 /// its packets for the aggregator.
 class RateMeter {
  public:
-  RateMeter(const ActiveLimits& limits, LimitOutbox& outbox) : limits_(limits), outbox_(outbox) {}
+  /// `memory` should have huge pages.
+  RateMeter(const ActiveLimits& limits, LimitOutbox& outbox, std::pmr::memory_resource& memory)
+      : limits_(limits), outbox_(outbox), cells_(&memory) {}
 
-  /// `share` is the fraction of the partitions that this card owns.
-  void configure(std::uint64_t record_limit, double share);
+  void configure(std::uint64_t record_limit);
 
   void prefetch_cell(SubscriberId id) const { prefetch_line(&cells_[to_cell_index(id)]); }
 
-  /// A re-sent packet may have taken its token already, so only a directive denies it.
-  bool is_exceeded(const ReachedLimit& reached, std::uint64_t packet_number, bool is_resent,
+  /// Sets `reached.tracked`. A re-sent packet may have taken its token already, so only a directive
+  /// denies it.
+  bool is_exceeded(ReachedLimit& reached, std::uint64_t packet_number, bool is_resent,
                    TimePoint now) {
-    const Subscriber* subscriber = subscribers_.find_subscriber(reached.subscriber);
+    Subscriber* subscriber = subscribers_.find_subscriber(reached.subscriber);
+    reached.tracked = subscriber;
     return subscriber != nullptr && (subscriber->denies_packet(packet_number, now) ||
                                      (!is_resent && lacks_token(*subscriber, *reached.limit, now)));
   }
 
   /// `send_ms` is to_tick_ms() of when the packet left its interface card. Unlike `now`, it does
   /// not turn a delay into a burst.
-  void count_packet(const ReachedLimit& reached, bool is_admitted, std::uint32_t send_ms,
-                    TimePoint now) {
-    if (Subscriber* subscriber = subscribers_.find_subscriber(reached.subscriber)) [[unlikely]] {
-      count_tracked_packet(*subscriber, *reached.limit, is_admitted, send_ms, now);
+  void count_packet(const ReachedLimit& reached, std::uint32_t send_ms, TimePoint now) {
+    if (reached.tracked != nullptr) [[unlikely]] {
+      count_tracked_packet(static_cast<Subscriber&>(*reached.tracked), *reached.limit,
+                           !reached.is_exceeded, send_ms, now);
       return;
     }
     Cell& cell = cells_[to_cell_index(reached.subscriber)];
-    const auto tag = static_cast<std::uint32_t>(reached.subscriber);
-    if (cell.tag != tag && cell.count <= 1 && reached.limit->has_key()) [[likely]] {
-      cell = {tag, send_ms, 1};
+    const std::uint32_t tag = Cell::get_tag(reached.subscriber);
+    if (cell.tag != tag && cell.count <= 1 && !is_tracked_at_once(*reached.limit)) [[likely]] {
+      cell = {tag, 1, send_ms};
     } else {
       update_cell(cell, reached, send_ms, now);
     }
@@ -62,9 +66,13 @@ class RateMeter {
  private:
   /// The packets of a subscriber since it was last within the card's share of the rate.
   struct Cell {
-    std::uint32_t tag = 0;
+    static constexpr std::uint32_t kMaxCount = (1U << 10U) - 1;
+
+    static std::uint32_t get_tag(SubscriberId id) { return id & ((1U << 22U) - 1); }
+
+    std::uint32_t tag : 22 = 0;
+    std::uint32_t count : 10 = 0;
     std::uint32_t start_ms = 0;
-    std::uint32_t count = 0;
   };
 
   struct Subscriber : TrackedSubscriber {
@@ -83,6 +91,9 @@ class RateMeter {
   };
 
   std::size_t to_cell_index(SubscriberId id) const { return (id >> 32U) * cells_.size() >> 32U; }
+  bool is_tracked_at_once(const ActiveLimit& limit) const {
+    return !limit.has_key() || (limit.needs_early_tracking && subscribers_.has_ample_room());
+  }
   static bool lacks_token(const Subscriber& subscriber, const ActiveLimit& limit, TimePoint now);
   void update_cell(Cell& cell, const ReachedLimit& reached, std::uint32_t send_ms, TimePoint now);
   Subscriber* track_subscriber(SubscriberId id, const ActiveLimit& limit, TimePoint now);
@@ -92,9 +103,8 @@ class RateMeter {
 
   const ActiveLimits& limits_;
   LimitOutbox& outbox_;
-  double share_ = 0;
   /// Empty unless the policy has a rate.
-  std::vector<Cell> cells_;
+  std::pmr::vector<Cell> cells_;
   TrackedSubscribers<Subscriber> subscribers_;
 };
 

@@ -14,9 +14,8 @@ struct TrackedSubscriber {
   /// Returns true if the aggregator's directive denies the packet. All attempts of a packet have
   /// the same `packet_number`, and so the same random number.
   bool denies_packet(std::uint64_t packet_number, TimePoint now) const {
-    const auto product = static_cast<LimitKey>(packet_number ^ id) * 0x9E3779B97F4A7C15;
-    const auto folded = static_cast<std::uint64_t>(product ^ product >> 64U);
-    const auto random = static_cast<std::uint32_t>(folded * 0xD6E8FEB86659FD93 >> 40U);
+    const auto random = static_cast<std::uint32_t>(
+        fold_product(fold_product(packet_number ^ id, kHashMultiplier), kHashMultiplier) >> 40U);
     return now < limited_until && static_cast<float>(random) >= admission_probability * 0x1p24F;
   }
 
@@ -73,7 +72,8 @@ class TrackedSubscribers {
  public:
   void set_max_count(std::size_t count) { max_count_ = count; }
   std::size_t get_count() const { return values_.size(); }
-  /// The calls of add_subscriber() that failed.
+  bool has_ample_room() const { return values_.size() < max_count_ / 4; }
+  /// How often there was no room.
   std::uint64_t get_overflow_count() const { return overflow_count_; }
 
   Value* find_subscriber(SubscriberId id) {
@@ -84,17 +84,17 @@ class TrackedSubscribers {
     return found == values_.end() ? nullptr : found->second.get();
   }
 
-  /// Requires that `id` is absent. Returns nullptr if the map is full.
-  Value* add_subscriber(SubscriberId id, LimitId limit) {
-    if (values_.size() >= max_count_) {
-      ++overflow_count_;
-      return nullptr;
+  /// Returns the value and whether it is new. The value is nullptr if the map has no room for it.
+  std::pair<Value*, bool> find_or_add_subscriber(SubscriberId id, LimitId limit) {
+    if (Value* value = find_subscriber(id); value != nullptr || values_.size() >= max_count_) {
+      overflow_count_ += value == nullptr ? 1 : 0;
+      return {value, false};
     }
     Value& value = *(values_[id] = std::make_unique<Value>());
     value.id = id;
     value.limit = limit;
     expiry_queue_.push_back(&value);
-    return &value;
+    return {&value, true};
   }
 
   /// Examines each value about once a second, and erases it if it has expired or its limit is gone,

@@ -40,12 +40,11 @@ auto visit_descriptor(const SubscriberPacket& packet, const Visitor& visit) {
 
 SubscriberClient::SubscriberClient(Cluster& cluster)
     : Process(cluster.network, "subscriber client", cluster.make_address(kFirstClientPort)),
-      cluster_(cluster),
       core_({.seed_addresses = {cluster.make_address(kFirstInterfaceCardId)},
              .nonce_seed = kFirstClientPort},
             *this) {
   post_action([](TimePoint) {});
-  if (!environment_.run_until([&] { return core_.is_connected(); }, 5s)) {
+  if (!environment_.run_until([&] { return core_.is_fully_connected(); }, 5s)) {
     throw Violation("{} could not connect", name);
   }
 }
@@ -53,11 +52,12 @@ SubscriberClient::SubscriberClient(Cluster& cluster)
 const SubscriberPacket& SubscriberClient::submit_packet(const SubscriberPacket& packet) {
   ++unfinished_count_;
   packets_.push_back({packet.subscriber, packet.flow, packet.kind, packet.is_reply, packet.is_udp,
-                      packet.is_ipv6, environment_.get_time()});
+                      packet.is_ipv6, packet.ingress_index, environment_.get_time()});
   post_action([this, id = packets_.size() - 1](TimePoint now) {
     const auto submit_descriptor = [&](const auto& descriptor) {
-      return core_.submit(packets_[id].flow % core_.get_ingress_count(), std::span(&descriptor, 1),
-                          id, now);
+      return core_.submit(
+          packets_[id].ingress_index.value_or(packets_[id].flow % core_.get_ingress_count()),
+          std::span(&descriptor, 1), id, now);
     };
     if (visit_descriptor(packets_[id], submit_descriptor) != 1) {
       throw Violation("{} has no room for packet {}", name, id);
@@ -94,13 +94,6 @@ std::vector<SubscriberPacket> SubscriberClient::list_packets(std::uint32_t subsc
   std::ranges::copy_if(packets_, std::back_inserter(packets),
                        [&](const auto& packet) { return packet.subscriber == subscriber; });
   return packets;
-}
-
-PartitionId SubscriberClient::get_partition_id(const SubscriberPacket& packet) const {
-  return visit_descriptor(packet, [&](const auto& descriptor) {
-    return get_partition(FlowHasher(cluster_.hash_key).make_request(descriptor).id.get_hash(),
-                         cluster_.config.partition_count);
-  });
 }
 
 void SubscriberClient::finish_cycle() {

@@ -19,6 +19,8 @@ struct SubscriberPacket {
   bool is_reply = false;
   bool is_udp = false;
   bool is_ipv6 = false;
+  /// By default it follows from `flow`.
+  std::optional<std::uint32_t> ingress_index = {};
 
   TimePoint submit_time = {};
   TimePoint verdict_time = TimePoint::max();
@@ -41,13 +43,11 @@ class SubscriberClient final : public Process {
 
   /// In the order of their submission.
   std::vector<SubscriberPacket> list_packets(std::uint32_t subscriber) const;
-  PartitionId get_partition_id(const SubscriberPacket& packet) const;
 
  private:
   StateMachine& get_state_machine() override { return core_; }
   void finish_cycle() override;
 
-  const Cluster& cluster_;
   ClientCore core_;
   /// By packet id.
   std::deque<SubscriberPacket> packets_;

@@ -49,6 +49,12 @@ TEST_F(CountLimitTest, slow_subscriber_gets_exactly_its_limit) {
   EXPECT_EQ(open_flows({.subscriber = 1}, 5, 1), 0);
 }
 
+TEST_F(CountLimitTest, limit_below_the_number_of_cards_is_exact_for_few_subscribers) {
+  start_with_limit(make_config(12), 3);
+  EXPECT_EQ(open_flows({.subscriber = 1}, 10, 20), 3);
+  EXPECT_EQ(open_flows({.subscriber = 2}, 10, 0.05), 3);
+}
+
 TEST_F(CountLimitTest, connection_counts_until_both_sides_have_closed) {
   start_with_limit(make_config(4), 100);
   open_flows({.subscriber = 1}, 100, 1000);
@@ -121,6 +127,66 @@ TEST_F(CountLimitTest, index_forgets_ended_connections_and_keeps_the_others) {
   EXPECT_EQ(sum_statistic("limit_overflow_count"), 0);
 }
 
+TEST_F(CountLimitTest, pause_does_not_extend_a_directive) {
+  ClusterConfig config = make_config(3);
+  config.settings.suspicion_timeout = 900ms;
+  config.settings.max_hold = config.settings.heartbeat_timeout = 4s;
+  config.settings.timeouts.udp_unreplied_ms = 1000;
+  start_with_limit(config, 50);
+  const SubscriberPacket datagram{.subscriber = 1, .kind = PacketKind::kData, .is_udp = true};
+  EXPECT_EQ(open_flows(datagram, 50, 10'000), 50);
+  environment_.run_for(4800ms);
+
+  // The flows expire while the directive waits for the card.
+  std::optional<NodeId> reporter;
+  cluster_->network.observe_message = [&](const Process& sender, const Process&, ByteSpan bytes) {
+    if (ByteReader(bytes).read_value<MessageHeader>()->type == MessageType::kLimitReports) {
+      reporter = sender.node_id;
+    }
+  };
+  while (!reporter) {
+    environment_.run_for(100us);
+  }
+  Process& card = cluster_->get_process(*reporter);
+  card.pause_process();
+  environment_.run_for(600ms);
+  card.resume_process();
+  EXPECT_EQ(open_flows(datagram, 40, 10'000), 40);
+}
+
+// With uneven delays, a partition can move between two reports of one round.
+TEST_F(CountLimitTest, moving_connections_count_once) {
+  ClusterConfig config = make_config(3);
+  config.settings.suspicion_timeout = 250ms;
+  config.settings.lease_duration = 200ms;
+  start_with_limit(config, 500);
+  open_flows({.subscriber = 1}, 499, 10'000);
+  for (std::uint32_t index = 0; index < 24; ++index) {
+    cluster_->submit_command(SetWeightCommand{1 + index % 3, index % 2 == 0 ? 2.0 : 0.5});
+    for (int step = 0; step < 20; ++step) {
+      const std::uint32_t sender_id = environment_.random.draw_integer(1, 3);
+      const Network::CutId cut = cluster_->network.add_cut(
+          [=](const Process& sender, const Process& receiver, Channel channel) {
+            return sender.address.port == sender_id && receiver.address.port == 1 + sender_id % 3 &&
+                   channel == Channel::kData;
+          });
+      environment_.run_for(30ms);
+      cluster_->network.remove_cut(cut);
+      ASSERT_EQ(sum_statistic("limited_subscriber_count"), 0);
+    }
+  }
+  EXPECT_GT(sum_statistic("limit_round_count"), 24);
+}
+
+TEST_F(CountLimitTest, resent_packets_keep_the_verdicts_of_their_records) {
+  start_with_limit(make_config(4), 20);
+  lose_verdicts(0);
+  EXPECT_EQ(open_flows({.subscriber = 1, .ingress_index = 0}, 20, 10'000), 20);
+  EXPECT_GT(client_->list_packets(1).back().verdict_time,
+            client_->list_packets(1).back().submit_time + 20ms);
+  EXPECT_EQ(open_flows({.subscriber = 1}, 5, 10'000), 0);
+}
+
 // Subscriber 1 stays at its limit, 2 just below it, and 3 crosses it in both directions.
 TEST_F(CountLimitTest, limits_hold_through_single_faults_and_changes) {
   constexpr std::int64_t kLimit = 500;
@@ -148,8 +214,6 @@ TEST_F(CountLimitTest, limits_hold_through_single_faults_and_changes) {
     client_->wait_for_verdicts();
     for (const std::uint32_t subscriber : {1, 2, 3}) {
       const CountSummary summary = check_count_history(client_->list_packets(subscriber), kLimit);
-      fmt::print("run={} subscriber={} max_open_count={}\n", run, subscriber,
-                 summary.max_open_count);
       EXPECT_THAT(summary.max_open_count,
                   AllOf(Ge(kLimit - 1), Le(compute_max_count(kLimit, kRate))));
     }

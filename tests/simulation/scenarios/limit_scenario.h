@@ -94,6 +94,23 @@ class LimitScenario : public testing::Test {
         packets, [](const auto* packet) { return packet->has_action(Action::kAccept); });
   }
 
+  /// The client gets no further verdict of `ingress_index`, and fails over by itself.
+  void lose_verdicts(std::uint32_t ingress_index) {
+    const Process* interface = nullptr;
+    cluster_->network.observe_message = [&](const Process& sender, const Process&, ByteSpan bytes) {
+      if (ByteReader(bytes).read_value<MessageHeader>()->type == MessageType::kClientVerdicts) {
+        interface = &sender;
+      }
+    };
+    client_->submit_packet(
+        {.subscriber = 999, .kind = PacketKind::kRelatedLookup, .ingress_index = ingress_index});
+    client_->wait_for_verdicts();
+    cluster_->network.observe_message = [](const Process&, const Process&, ByteSpan) {};
+    cluster_->network.add_cut([=, this](const Process& sender, const Process& receiver, Channel) {
+      return &sender == interface && &receiver == &*client_;
+    });
+  }
+
   /// Adds a counter or a gauge of all live service cards.
   std::uint64_t sum_statistic(const std::string& name) const {
     std::uint64_t sum = 0;

@@ -60,7 +60,7 @@ TEST_F(RateLimitTest, subscriber_that_slows_down_repays_nothing) {
   EXPECT_EQ(open_flows({.subscriber = 1}, 200, 90), 200);
 }
 
-TEST_F(RateLimitTest, low_rate_is_exceeded_by_at_most_two_packets_per_card) {
+TEST_F(RateLimitTest, low_rate_is_nearly_exact_for_few_subscribers) {
   start_cluster(make_config(12), make_rules("limit rate over 10/minute"));
   client_->start_flows({.subscriber = 1}, 120, 1);
   client_->start_flows({.subscriber = 2}, 2400, 20);
@@ -68,7 +68,8 @@ TEST_F(RateLimitTest, low_rate_is_exceeded_by_at_most_two_packets_per_card) {
   client_->wait_for_verdicts();
   for (const std::uint32_t subscriber : {1, 2, 3}) {
     const RateSummary summary = check_subscriber(subscriber, 10.0 / 60, 5);
-    EXPECT_NEAR(summary.accepted_count, summary.expected_count, 2 * 12);
+    EXPECT_LE(summary.accepted_count, summary.expected_count + 2);
+    EXPECT_GE(summary.accepted_count, summary.expected_count * 2 / 3);
   }
 }
 
@@ -94,6 +95,33 @@ TEST_F(RateLimitTest, packets_of_one_unreplied_flow_are_limited_at_once_and_keep
   client_->wait_for_verdicts();
   EXPECT_EQ(check_subscriber(1, 10, 5).accepted_count, 5);
   EXPECT_EQ(continue_flows(1, PacketKind::kData, true), 1);
+}
+
+TEST_F(RateLimitTest, resent_packet_takes_no_second_token) {
+  start_cluster(make_config(4), "limit rate over 1/hour burst 20 packets drop");
+  lose_verdicts(0);
+  // No result repeats the verdict of a packet that changes no record.
+  const SubscriberPacket datagram{1, 1, PacketKind::kData, false, true, false, 0};
+  for (int index = 0; index < 10; ++index) {
+    client_->submit_packet(datagram);
+  }
+  client_->wait_for_verdicts();
+  EXPECT_EQ(open_flows({.subscriber = 2}, 15, 20), 10);
+}
+
+TEST_F(RateLimitTest, resent_packet_that_a_limit_dropped_is_not_accepted_by_a_deleted_record) {
+  start_cluster(make_config(4), "limit rate over 50/second burst 1 packets drop");
+  lose_verdicts(0);
+  client_->submit_packet({1, 1, PacketKind::kData, false, true, false, 1});
+  client_->submit_packet({1, 1, PacketKind::kDeleteRecord, false, true, false, 1});
+  client_->wait_for_verdicts();
+  const SubscriberPacket datagram{1, 1, PacketKind::kData, false, true, false, 0};
+  const SubscriberPacket& dropped = client_->submit_packet(datagram);
+  environment_.run_for(25ms);
+  const SubscriberPacket& accepted = client_->submit_packet(datagram);
+  client_->wait_for_verdicts();
+  EXPECT_FALSE(dropped.has_action(Action::kAccept));
+  EXPECT_TRUE(accepted.has_action(Action::kAccept));
 }
 
 // Subscriber 1 is far over its limit, and 2 just below it, with a burst of only 50 ms.
