@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <bit>
 #include <cstdint>
 
 #include "base/heap_reserve.h"
@@ -18,6 +19,12 @@ inline constexpr double kBytesPerRecordCopy =
 inline constexpr std::uint64_t kBytesPerEmptyCard = 16'000'000;
 inline constexpr std::uint64_t kBytesPerInterfaceCard = kBytesPerEmptyCard + kMaxHeapReserveSize;
 
+/// Of a card's SynHistory. kBytesPerEmptyCard covers the minimum.
+inline constexpr std::uint64_t kMinSynHistoryBytes = 2U << 20U;
+constexpr std::uint64_t compute_syn_history_bytes(std::uint64_t record_limit) {
+  return std::bit_floor(std::clamp(record_limit / 2, kMinSynHistoryBytes, 8 * kMinSynHistoryBytes));
+}
+
 /// `weight_share` is the card's fraction of the weight that remains after a failure.
 constexpr std::uint64_t compute_service_card_bytes(std::uint64_t record_count,
                                                    double weight_share) {
@@ -30,7 +37,8 @@ constexpr std::uint64_t compute_service_card_bytes(std::uint64_t record_count,
   const std::uint64_t extra_bytes = std::min(
       compute_arena_headroom(table_bytes) + copy_count * kIndexBytesPerCopy, table_bytes / 2);
   return kBytesPerEmptyCard + kMaxHeapReserveSize / 4 + table_bytes + extra_bytes +
-         compute_max_result_count(record_count) * kBytesPerLoggedResult;
+         compute_max_result_count(record_count) * kBytesPerLoggedResult +
+         compute_syn_history_bytes(record_count) - kMinSynHistoryBytes;
 }
 
 }  // namespace flowring

@@ -43,7 +43,11 @@ class ServiceCard::Implementation final : public MemberAgent::Listener {
         limiter_(config.member.node_id, config.hash_key, state_, store_, policy_.get_rules(),
                  loopback_),
         flow_log_(agent_, store_, peers_, connection_events_, config.read_unix_time_ms),
-        copy_requester_(state_, store_, peers_, config.copy_window_entry_count) {}
+        copy_requester_(state_, store_, peers_, config.copy_window_entry_count) {
+    if (config.uses_background_threads) {
+      admission_.get_challenger().prefault_large_history(config.member.record_limit);
+    }
+  }
 
   void handle_messages(std::span<const InboundMessage> messages, TimePoint now) {
     prefetch_table_views(messages);

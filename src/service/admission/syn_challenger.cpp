@@ -27,8 +27,9 @@ void SynChallenger::activate_challenges(std::uint64_t record_limit, double card_
 [[gnu::flatten]] SynProof SynChallenger::examine_syn(const FlowId& id, TimePoint now) {
   const std::optional<SynHistory::Match> match = history_.find_event(id, now);
   if (!match) {
-    if (settings_.admit_retransmitted_syns != 0) {
-      history_.add_event(id, SynEvent::kRefused, now);
+    if (settings_.admit_retransmitted_syns != 0 &&
+        !history_.add_event(id, SynEvent::kRefused, now)) {
+      full_rate_end_time_ = now + kActiveDuration;
     }
     return SynProof::kNone;
   }

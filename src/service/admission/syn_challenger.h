@@ -23,6 +23,10 @@ class SynChallenger {
   SynChallenger(const HashKey& hash_key, const Settings& settings)
       : settings_(settings), cookies_(hash_key) {}
 
+  void prefault_large_history(std::uint64_t record_limit) {
+    history_.prefault_large_history(record_limit);
+  }
+
   /// Call it whenever a SYN's destination is found heavy. `card_share` is the card's fraction of
   /// the partitions. The methods after is_active() require one call.
   void activate_challenges(std::uint64_t record_limit, double card_share, TimePoint now);
@@ -53,7 +57,8 @@ class SynChallenger {
   SynCookies cookies_;
   SynHistory history_;
   TimePoint active_end_time_ = TimePoint::min();
-  /// Until then a retransmission is no proof, so challenges have their full rate.
+  /// Until then challenges have their full rate, because a retransmission is no proof or the
+  /// history is full.
   TimePoint full_rate_end_time_ = TimePoint::min();
   double card_share_ = 0;
   /// A token bucket of challenges.

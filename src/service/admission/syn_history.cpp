@@ -7,12 +7,10 @@
 #include <bit>
 
 #include "base/check.h"
+#include "cluster/card_memory.h"
 
 namespace flowring {
 namespace {
-
-constexpr std::uint64_t kMinByteCount = 2U << 20U;
-constexpr std::uint64_t kMaxByteCount = 32U << 20U;
 
 constexpr unsigned kEventShift = 8;
 constexpr unsigned kFingerprintShift = 10;
@@ -48,14 +46,22 @@ void SynHistory::allocate_buckets(std::uint64_t record_limit) {
   if (buckets_ != nullptr) {
     return;
   }
-  const std::size_t byte_count =
-      std::bit_floor(std::clamp(record_limit, kMinByteCount, kMaxByteCount));
+  const std::size_t byte_count = compute_syn_history_bytes(record_limit);
   // The heap would clear the memory at once. These pages' faults are spread over the SYNs.
   void* const address =
       ::mmap(nullptr, byte_count, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   FLOWRING_CHECK(address != MAP_FAILED);
   buckets_ = static_cast<Bucket*>(address);
   bucket_mask_ = byte_count / sizeof(Bucket) - 1;
+}
+
+void SynHistory::prefault_large_history(std::uint64_t record_limit) {
+  if (const std::size_t byte_count = compute_syn_history_bytes(record_limit);
+      byte_count > kMinSynHistoryBytes) {
+    allocate_buckets(record_limit);
+    ::madvise(buckets_, byte_count, MADV_HUGEPAGE);
+    std::fill_n(buckets_, bucket_mask_ + 1, Bucket{});
+  }
 }
 
 std::optional<SynHistory::Match> SynHistory::find_event(const FlowId& id, TimePoint now) const {
@@ -77,16 +83,17 @@ std::optional<SynHistory::Match> SynHistory::find_event(const FlowId& id, TimePo
   return match.age <= kMaxAge ? std::optional(match) : std::nullopt;
 }
 
-void SynHistory::add_event(const FlowId& id, SynEvent event, TimePoint now) {
+bool SynHistory::add_event(const FlowId& id, SynEvent event, TimePoint now) {
   Bucket& bucket = get_bucket(id);
   if (event == SynEvent::kRefused && bucket.back() != 0 &&
       get_age(bucket.back(), now) < kMinRetention) {
-    return;
+    return false;
   }
   const Bucket previous = bucket;
   std::copy(previous.begin(), previous.end() - 1, bucket.begin() + 1);
   bucket.front() = get_fingerprint(id) << kFingerprintShift |
                    static_cast<std::uint32_t>(event) << kEventShift | to_tick(now);
+  return true;
 }
 
 }  // namespace flowring

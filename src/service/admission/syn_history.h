@@ -17,9 +17,9 @@ enum class SynEvent : std::uint8_t {
   kReturnedCookie = 3,
 };
 
-/// The tuples of the last seconds' refused SYNs, in 4 bytes each. It has a fixed size, and its
-/// memory is untouched until a flood. An absent tuple is found with a probability of 4e-6. It is
-/// not replicated: after a failover a client only needs another SYN. Not thread-safe.
+/// The tuples of the last seconds' refused SYNs, in 4 bytes each and in a fixed size. An absent
+/// tuple is found with a probability of 4e-6. It is not replicated: after a failover a client only
+/// needs another SYN. Not thread-safe.
 class SynHistory {
  public:
   struct Match {
@@ -37,9 +37,11 @@ class SynHistory {
   SynHistory& operator=(const SynHistory&) = delete;
   ~SynHistory();
 
-  /// Maps 2 to 32 MiB: about a byte for each record of the card's `record_limit`. Call it before
-  /// any method below. Later calls have no effect.
+  /// Maps compute_syn_history_bytes(). Call it before any method below. Later calls have no effect.
   void allocate_buckets(std::uint64_t record_limit);
+  /// Allocates a history of more than the minimum size now, and makes it resident. Its page faults
+  /// would delay the packets at the start of a flood by about 1 ms for each MiB.
+  void prefault_large_history(std::uint64_t record_limit);
 
   void prefetch_bucket(const FlowId& id) const { prefetch_line(&get_bucket(id)); }
 
@@ -48,7 +50,8 @@ class SynHistory {
 
   /// Replaces the oldest entry of a bucket. kRefused is omitted if that entry's retransmission is
   /// not due yet, so a flood beyond the history's size displaces only a part of the real clients.
-  void add_event(const FlowId& id, SynEvent event, TimePoint now);
+  /// Returns false in that case.
+  bool add_event(const FlowId& id, SynEvent event, TimePoint now);
 
  private:
   /// The latest entry first. From the top, an entry has a fingerprint, a SynEvent and a tick.
