@@ -62,9 +62,17 @@ one counter with such a key would never become heavy.
 fingerprint, the event, and the time in ticks of 67 ms. A lookup is one prefetched line and two
 comparisons. An unknown tuple matches with a probability of 4e-6, which at 10 M SYN/s is 38 a
 second, against an allowance of about 1,000. A Bloom filter was rejected because it needs a
-generation for each age and a cache miss for each. A full bucket keeps entries younger than 1.3 s, so
-a flood beyond the size displaces only its excess: over 30% of the tuples survive at six times the
-rated load, where a plain queue would keep almost none. That happens in waves, as all buckets fill and age together.
+generation for each age and a cache miss for each. Refused tuples enter at a limited rate, which gives entries a mean life of 2.2 s.
+So a larger flood displaces only its excess: a quarter of the tuples survive at four times the rated load, where
+a plain queue would keep almost none. Challenges then get their whole rate.
+
+The first version instead kept a full bucket's entries that were younger than 1.3 s. It passed every short
+test, and lost 8 to 10% of the real clients about 20 s into a flood. I blamed a failover that came just
+before. The tick wraps after 17 s, so at the flood rate that recycles the table in that time, old entries looked new and blocked
+their buckets. Now no decision depends on the age of another tuple's entry.
+
+A history of over 2 MiB is made resident when the card starts. Touching 8 MiB took 6 to 15 ms, which every card would
+spend in the first moment of a flood.
 
 **Nothing is replicated.** The cookie depends only on the cluster's key and the tuple, so any bridge
 issues it and any owner verifies it. A failover loses a card's history, which costs the clients of the

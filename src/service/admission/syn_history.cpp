@@ -16,8 +16,9 @@ constexpr unsigned kEventShift = 8;
 constexpr unsigned kFingerprintShift = 10;
 constexpr std::uint32_t kEventMask = 3;
 
-/// Common stacks first retransmit a SYN after 1 s.
-constexpr Duration kMinRetention = std::chrono::milliseconds(1300);
+/// The least time in which kRefused events replace every entry. 99% of the entries then last until
+/// the usual retransmission after 1 s.
+constexpr Duration kMinMeanRetention = std::chrono::milliseconds(2200);
 
 /// Never 0, which is that of an empty entry.
 std::uint32_t get_fingerprint(const FlowId& id) {
@@ -84,11 +85,17 @@ std::optional<SynHistory::Match> SynHistory::find_event(const FlowId& id, TimePo
 }
 
 bool SynHistory::add_event(const FlowId& id, SynEvent event, TimePoint now) {
-  Bucket& bucket = get_bucket(id);
-  if (event == SynEvent::kRefused && bucket.back() != 0 &&
-      get_age(bucket.back(), now) < kMinRetention) {
-    return false;
+  if (now >= next_budget_time_) [[unlikely]] {
+    next_budget_time_ = now + kTick;
+    refusal_budget_ = (bucket_mask_ + 1) * Bucket().size() / (kMinMeanRetention / kTick);
   }
+  if (event == SynEvent::kRefused) {
+    if (refusal_budget_ == 0) {
+      return false;
+    }
+    --refusal_budget_;
+  }
+  Bucket& bucket = get_bucket(id);
   const Bucket previous = bucket;
   std::copy(previous.begin(), previous.end() - 1, bucket.begin() + 1);
   bucket.front() = get_fingerprint(id) << kFingerprintShift |

@@ -48,9 +48,8 @@ class SynHistory {
   /// Returns the latest event of `id` within kMaxAge.
   std::optional<Match> find_event(const FlowId& id, TimePoint now) const;
 
-  /// Replaces the oldest entry of a bucket. kRefused is omitted if that entry's retransmission is
-  /// not due yet, so a flood beyond the history's size displaces only a part of the real clients.
-  /// Returns false in that case.
+  /// Replaces the oldest entry of a bucket. Returns false, and omits a kRefused, if those would
+  /// replace entries before their retransmission. So a larger flood displaces only its excess.
   bool add_event(const FlowId& id, SynEvent event, TimePoint now);
 
  private:
@@ -61,6 +60,9 @@ class SynHistory {
 
   Bucket* buckets_ = nullptr;
   std::uint64_t bucket_mask_ = 0;
+  /// The kRefused events that may be added until `next_budget_time_`.
+  std::uint64_t refusal_budget_ = 0;
+  TimePoint next_budget_time_ = TimePoint::min();
 };
 
 }  // namespace flowring

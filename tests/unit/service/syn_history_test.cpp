@@ -18,16 +18,17 @@ class SynHistoryTest : public testing::Test {
 
   FlowId draw_id() { return {{random_(), random_()}}; }
 
-  /// Returns the share of a flood's tuples from 2 to 6 s that are found 1 s later.
-  double measure_retained_share(int flood_rate) {
+  /// Returns the share of the tuples of a flood's last 4 s that are found 1 s later.
+  double measure_retained_share(int flood_rate, int duration_ms = 7000) {
     std::vector<FlowId> ids;
     int found_count = 0;
-    for (int time_ms = 0; time_ms < 7000; ++time_ms, now_ += 1ms) {
+    for (int time_ms = 0; time_ms < duration_ms; ++time_ms, now_ += 1ms) {
       for (int index = 0; index < flood_rate / 1000; ++index) {
         history_.add_event(draw_id(), SynEvent::kRefused, now_);
       }
       history_.add_event(ids.emplace_back(draw_id()), SynEvent::kRefused, now_);
-      found_count += time_ms >= 3000 && history_.find_event(ids[time_ms - 1000], now_) ? 1 : 0;
+      found_count +=
+          time_ms >= duration_ms - 4000 && history_.find_event(ids[time_ms - 1000], now_) ? 1 : 0;
     }
     return found_count / 4000.0;
   }
@@ -50,7 +51,7 @@ TEST_F(SynHistoryTest, latest_event_is_found_with_its_age_until_it_expires) {
 
 TEST_F(SynHistoryTest, full_history_rarely_finds_an_absent_tuple) {
   for (int index = 0; index < 2 * kEntryCount; ++index) {
-    history_.add_event(draw_id(), SynEvent::kRefused, now_);
+    history_.add_event(draw_id(), SynEvent::kReturnedCookie, now_);
   }
   int found_count = 0;
   for (int index = 0; index < 1'000'000; ++index) {
@@ -59,12 +60,16 @@ TEST_F(SynHistoryTest, full_history_rarely_finds_an_absent_tuple) {
   EXPECT_LT(found_count, 20);
 }
 
-TEST_F(SynHistoryTest, flood_of_a_third_of_the_size_a_second_displaces_under_1_percent) {
-  EXPECT_GT(measure_retained_share(kEntryCount / 3), 0.99);
+TEST_F(SynHistoryTest, flood_at_the_rated_load_displaces_under_1_percent) {
+  EXPECT_GT(measure_retained_share(230'000), 0.99);
+}
+
+TEST_F(SynHistoryTest, flood_whose_entries_outlast_the_wrap_of_the_tick_displaces_none) {
+  EXPECT_EQ(measure_retained_share(kEntryCount / 18, 25'000), 1);
 }
 
 TEST_F(SynHistoryTest, larger_flood_displaces_only_its_excess) {
-  EXPECT_GT(measure_retained_share(2 * kEntryCount), 0.3);
+  EXPECT_GT(measure_retained_share(4 * 230'000), 0.24);
 }
 
 TEST_F(SynHistoryTest, cookie_is_recorded_in_a_full_history) {
