@@ -268,14 +268,18 @@ json parse_body(const HttpRequest& request) {
 }
 
 Duration get_timeout(const HttpRequest& request) {
-  const std::string text =
-      request.get_parameter("timeout_s", std::to_string(kDefaultTimeoutSeconds));
+  return parse_seconds(request, "timeout_s", kDefaultTimeoutSeconds, kMaxTimeoutSeconds);
+}
+
+std::chrono::seconds parse_seconds(const HttpRequest& request, const std::string& name,
+                                   std::uint32_t default_seconds, std::uint32_t max_seconds) {
+  const std::string text = request.get_parameter(name, std::to_string(default_seconds));
   std::uint32_t seconds = 0;
   const char* const end = text.data() + text.size();
   if (std::from_chars(text.data(), end, seconds).ptr != end || seconds == 0 ||
-      seconds > kMaxTimeoutSeconds) {
+      seconds > max_seconds) {
     throw std::invalid_argument(
-        fmt::format("timeout_s={} must be an integer from 1 to {}", text, kMaxTimeoutSeconds));
+        fmt::format("{}={} must be an integer from 1 to {}", name, text, max_seconds));
   }
   return std::chrono::seconds(seconds);
 }

@@ -21,6 +21,10 @@ Duration get_timeout(const HttpRequest& request);
 AdminResult run_admin_command(AdminBackend& backend, const HttpRequest& request,
                               AdminCommand command);
 
+/// Returns the parameter `name`. Throws std::invalid_argument unless it is from 1 to `max_seconds`.
+std::chrono::seconds parse_seconds(const HttpRequest& request, const std::string& name,
+                                   std::uint32_t default_seconds, std::uint32_t max_seconds);
+
 /// Runs a ReadBarrierCommand if the request has `linearizable=true`.
 void run_read_barrier(AdminBackend& backend, const HttpRequest& request);
 

@@ -66,16 +66,23 @@ std::string take_policy_text(AdminBackend& backend, const HttpRequest& request) 
   return text;
 }
 
+std::optional<std::chrono::seconds> parse_element_timeout(const HttpRequest& request) {
+  if (!request.parameters.contains("element_timeout_s")) return std::nullopt;
+  return parse_seconds(request, "element_timeout_s", 0, kMaxElementTimeoutSeconds);
+}
+
 // The change is computed again if its base is discarded, or another controller replaces it.
 json change_elements(AdminBackend& backend, const HttpRequest& request,
                      ElementOperation operation) {
+  const auto timeout =
+      operation == ElementOperation::kAdd ? parse_element_timeout(request) : std::nullopt;
   const std::unique_lock lock = acquire_policy_lock(backend, request);
   if (has_stale_token(backend, request)) throw_stale_token_error();
   while (true) {
     const VersionedPolicy base = read_policy(backend, &ClusterState::get_latest_policy);
     auto [text, sets] =
         change_set_elements(get_policy_source(backend, base), request.get_parameter("set", ""),
-                            operation, request.body);
+                            operation, request.body, timeout);
     try {
       run_admin_command(backend, request,
                         LoadPolicyCommand{std::move(text), std::move(sets), base.version});

@@ -16,6 +16,7 @@ void register_element_command(CLI::App& policy, const std::string& verb,
     std::string set_name;
     std::vector<std::string> elements;
     std::string path;
+    std::optional<std::uint32_t> timeout_s;
   };
   const auto arguments = std::make_shared<Arguments>();
   CLI::App* command = policy.add_subcommand(verb, description);
@@ -27,17 +28,26 @@ void register_element_command(CLI::App& policy, const std::string& verb,
       ->add_option("--file", arguments->path,
                    "Read the elements from a file, or - for standard input")
       ->excludes(elements);
+  if (verb == "add") {
+    command
+        ->add_option("--timeout", arguments->timeout_s,
+                     "Seconds until the elements expire [the set's timeout]")
+        ->type_name("SECONDS")
+        ->check(CLI::Range(1U, kMaxElementTimeoutSeconds));
+  }
   command->callback([arguments, verb, &options] {
     const std::string& path = arguments->path;
     if (path.empty() && arguments->elements.empty()) throw CLI::RequiredError("elements or --file");
     const std::string text = path.empty()
                                  ? fmt::to_string(fmt::join(arguments->elements, "\n"))
                                  : read_text_file(resolve_input_path(path), kMaxPolicyFileBytes);
+    httplib::Params parameters{{"set", arguments->set_name}};
+    if (arguments->timeout_s)
+      parameters.emplace("element_timeout_s", std::to_string(*arguments->timeout_s));
     const nlohmann::json reply =
         ClusterDirectory(options.directory)
             .connect()
-            .post_text(httplib::append_query_params("/v1/policy/elements/" + verb,
-                                                    {{"set", arguments->set_name}}),
+            .post_text(httplib::append_query_params("/v1/policy/elements/" + verb, parameters),
                        text);
     fmt::print("policy_version={} is active\n", reply.at("policy_version").get<std::uint32_t>());
   });

@@ -201,7 +201,8 @@ void ClusterState::apply_policy_change(proto::LogEntry& entry, StoredSets staged
                       entry.stages_active_text() ? active_policy_.text
                                                  : std::make_shared<const std::string>(
                                                        std::move(*entry.mutable_staged_policy())),
-                      std::move(staged_sets)};
+                      std::move(staged_sets),
+                      entry.changes_only_elements() ? get_latest_policy().load_version : version_};
   }
   if (entry.activates_policy()) {
     FLOWRING_CHECK(staged_policy_.version != 0);

@@ -29,6 +29,8 @@ struct VersionedPolicy {
   std::shared_ptr<const std::string> text;
   /// Without their bytes, which a ChunkCache has.
   StoredSets sets = {};
+  /// The `version` of the load that has its rules. Changes of elements keep it, and the rule hits.
+  RingVersion load_version = version;
 };
 
 /// Both are 0 outside a rebalance.

@@ -51,7 +51,7 @@ void ControllerSession::handle_message(NodeId sender, const proto::ControlMessag
       *reply.mutable_probe_reply()->mutable_statistics() = encode_statistics(statistics);
       if (message.probe().requests_rule_hits()) {
         *reply.mutable_probe_reply()->mutable_rule_hits() = rule_hit_encoder_.encode_increments(
-            state_.get_active_policy().version, statistics.rule_hit_counts);
+            state_.get_active_policy().load_version, statistics.rule_hit_counts);
       }
     }
     channel_.send_message(sender, reply);

@@ -177,6 +177,7 @@ std::string EntryBuilder::serialize_entry(const EntryAnnotation& annotation) con
     entry.set_stages_active_text(!staged_sets_.empty() && active_text &&
                                  *active_text == *staged_policy_);
     entry.set_staged_policy(entry.stages_active_text() ? "" : *staged_policy_);
+    entry.set_changes_only_elements(changes_only_elements_);
     *entry.mutable_staged_sets() = encode_stored_sets(staged_sets_);
   }
   entry.set_activates_policy(activates_policy_);

@@ -48,7 +48,8 @@ class EntryBuilder {
   void set_capacity(const CapacitySetting& capacity) { capacity_ = capacity; }
   /// Returns the setting after this entry.
   CapacitySetting get_capacity() const { return capacity_.value_or(state_.get_capacity()); }
-  void stage_policy(std::string text, StoredSets sets = {}) {
+  void stage_policy(std::string text, StoredSets sets = {}, bool changes_only_elements = false) {
+    changes_only_elements_ = changes_only_elements;
     staged_policy_ = std::move(text);
     staged_sets_ = std::move(sets);
   }
@@ -90,6 +91,7 @@ class EntryBuilder {
   StoredSets staged_sets_;
   bool activates_policy_ = false;
   std::vector<DevicePath> added_device_paths_;
+  bool changes_only_elements_ = false;
   bool discards_staged_policy_ = false;
   std::vector<CommandRecord> commands_;
   CardId highest_reserved_card_id_ = 0;

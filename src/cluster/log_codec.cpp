@@ -292,7 +292,7 @@ StoredSets decode_stored_sets(const StoredSetMessages& messages) {
   StoredSets sets;
   for (const proto::StoredSet& message : messages) {
     std::string_view ids = message.chunk_ids();
-    check_log_field(message.type() <= static_cast<std::uint32_t>(StoredSet::Type::kPort) &&
+    check_log_field(message.type() <= static_cast<std::uint32_t>(StoredSet::Type::kDeadlines) &&
                         ids.size() % sizeof(SetChunkId) == 0,
                     "stored set");
     sets.push_back({static_cast<StoredSet::Type>(message.type())});

@@ -8,7 +8,8 @@
 
 // Rule hits travel as increments. A report then lists only the rules that matched since the last
 // one, the controller keeps one total per rule instead of one per rule and card, and no total falls
-// when a card leaves. A report that a link reset discards is not repeated.
+// when a card leaves. A report that a link reset discards is not repeated. Each `policy_version` is
+// a VersionedPolicy::load_version.
 
 namespace flowring {
 

@@ -132,6 +132,7 @@ proto::Policy encode_policy(const VersionedPolicy& policy) {
   proto::Policy message;
   if (policy.version != 0) {
     message.set_version(policy.version);
+    message.set_element_change_offset(policy.version - policy.load_version);
     message.set_text(*policy.text);
     *message.mutable_sets() = encode_stored_sets(policy.sets);
   }
@@ -143,7 +144,7 @@ VersionedPolicy decode_policy(const proto::Policy& message) {
     return {};
   }
   return {message.version(), std::make_shared<const std::string>(message.text()),
-          decode_stored_sets(message.sets())};
+          decode_stored_sets(message.sets()), message.version() - message.element_change_offset()};
 }
 
 StateChange compare_states(const ClusterState& old_state, const ClusterState& new_state) {

@@ -13,6 +13,7 @@
 #include "base/text_file.h"
 #include "daemon/daemon_runtime.h"
 #include "daemon/daemons.h"
+#include "daemon/element_expiry.h"
 #include "daemon/only_host_record.h"
 #include "daemon/process_resources.h"
 #include "daemon/process_state_sampler.h"
@@ -61,6 +62,7 @@ class ControllerDaemon final : public AdminBackend, private Controller::Listener
     const std::filesystem::path data_directory = config_.controller.data_directory;
     const HttpServer server =
         start_admin_server(config_.address, runtime_.get_key(), data_directory / "tls", *this);
+    const std::jthread element_expiry = start_element_expiry(*this);
     try {
       runtime_.run_polling_loop(controller_, [this] {
         run_polling_tasks();

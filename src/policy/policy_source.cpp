@@ -1,13 +1,11 @@
 #include "policy/policy_source.h"
 
-#include <arpa/inet.h>
 #include <fmt/format.h>
-
-#include <bit>
 
 #include "policy/lexical_grammar.h"
 #include "policy/ruleset.h"
 #include "policy/set_codec.h"
+#include "policy/set_format.h"
 #include "policy/syntax_check.h"
 #include "policy/text_editor.h"
 #include "policy/value_parser.h"
@@ -50,16 +48,23 @@ std::optional<StoredSet::Type> find_address_type(const Expression& expression) {
   return std::nullopt;
 }
 
-IntervalSet evaluate_elements(const std::vector<const Expression*>& lists, StoredSet::Type type,
-                              const StoredSets& stored_sets, ErrorList& errors) {
-  ValueList values{get_data_type(type), stored_sets};
+/// The result's `intervals` include those of the stored sets.
+ValueList evaluate_lists(const std::vector<const Expression*>& lists, StoredSet::Type type,
+                         bool allows_timeouts, const StoredSets& stored_sets, ErrorList& errors) {
+  ValueList values{
+      .type = get_data_type(type), .stored_sets = stored_sets, .allows_timeouts = allows_timeouts};
   for (const Expression* list : lists) {
     values.append_values(*list, errors);
   }
   for (const std::size_t index : values.stored_set_indexes) {
     append_stored_intervals(stored_sets[index], values.intervals);
   }
-  return IntervalSet(std::move(values.intervals));
+  return values;
+}
+
+IntervalSet evaluate_elements(const std::vector<const Expression*>& lists, StoredSet::Type type,
+                              const StoredSets& stored_sets, ErrorList& errors) {
+  return IntervalSet(evaluate_lists(lists, type, false, stored_sets, errors).intervals);
 }
 
 void check_set_bytes(const StoredSets& sets) {
@@ -90,8 +95,8 @@ std::map<std::string, const SetDeclaration*> list_named_sets(const Script& scrip
 /// Moves sets from a text, which must outlive it, to stored sets.
 class SetExtractor {
  public:
-  SetExtractor(std::string_view text, const StoredSets& sets, ErrorList& errors)
-      : editor_(text), original_sets_(sets), sets_(sets), errors_(errors) {}
+  SetExtractor(std::string_view text, const StoredSets& sets, WallTime now, ErrorList& errors)
+      : editor_(text), original_sets_(sets), sets_(sets), now_(now), errors_(errors) {}
 
   /// Returns the index of the stored set.
   std::size_t extract_named_set(std::string_view full_name, const SetDeclaration& set,
@@ -99,7 +104,8 @@ class SetExtractor {
     for (const Token& statement : set.element_statements) {
       editor_.replace_token(statement, "");
     }
-    const std::size_t index = add_set(set.element_lists, type);
+    const std::size_t index =
+        set.has_timeouts ? add_timed_set(set, type) : add_set(set.element_lists, type);
     appended_text_ += fmt::format("add element {} ${}\n", full_name, index);
     return index;
   }
@@ -110,7 +116,8 @@ class SetExtractor {
       for (const Expression* list : set->element_lists) {
         value_count += list->value_count;
       }
-      if (const auto type = find_element_type(*set); type && value_count >= min_value_count) {
+      if (const auto type = find_element_type(*set);
+          type && value_count >= (set->has_timeouts ? 1 : min_value_count)) {
         extract_named_set(full_name, *set, *type);
       }
     }
@@ -137,11 +144,33 @@ class SetExtractor {
   }
 
  private:
-  std::size_t add_set(const std::vector<const Expression*>& lists, StoredSet::Type type) {
+  void count_values(const std::vector<const Expression*>& lists) {
     for (const Expression* list : lists) {
       value_count_ += list->value_count;
       check_limit(list->source, "value_count", value_count_, kMaxExtractedValueCount);
     }
+  }
+
+  std::size_t add_timed_set(const SetDeclaration& set, StoredSet::Type type) {
+    count_values(set.element_lists);
+    ValueList values = evaluate_lists(set.element_lists, type, true, original_sets_, errors_);
+    TimedIntervals elements;
+    for (const Interval& interval : values.intervals) {
+      const auto timeout = values.timeouts.find(elements.size());
+      elements.push_back(
+          {interval,
+           compute_deadline(
+               timeout != values.timeouts.end() ? timeout->second : set.default_timeout, now_)});
+    }
+    const std::size_t index = sets_.size();
+    sets_.insert(sets_.end(), {{type}, {StoredSet::Type::kDeadlines}});
+    add_timed_values(sets_, index, elements);
+    check_set_bytes(sets_);
+    return index;
+  }
+
+  std::size_t add_set(const std::vector<const Expression*>& lists, StoredSet::Type type) {
+    count_values(lists);
     sets_.push_back(
         update_stored_set({type}, evaluate_elements(lists, type, original_sets_, errors_), true));
     check_set_bytes(sets_);
@@ -151,51 +180,11 @@ class SetExtractor {
   TextEditor editor_;
   StoredSets original_sets_;
   StoredSets sets_;
+  WallTime now_;
   ErrorList& errors_;
   std::string appended_text_;
   std::size_t value_count_ = 0;
 };
-
-std::string format_value(FieldValue value, StoredSet::Type type) {
-  if (type == StoredSet::Type::kPort) {
-    return fmt::to_string(value);
-  }
-  auto bytes = std::bit_cast<std::array<std::uint8_t, sizeof value>>(value);
-  std::reverse(bytes.begin(), bytes.begin() + get_data_type(type).bit_count / 8);
-  std::array<char, INET6_ADDRSTRLEN> text{};
-  return inet_ntop(type == StoredSet::Type::kIpv4Address ? AF_INET : AF_INET6, bytes.data(),
-                   text.data(), text.size());
-}
-
-bool is_prefix(const Interval& interval, StoredSet::Type type) {
-  const FieldValue host_mask = interval.last - interval.first;
-  return type != StoredSet::Type::kPort && (host_mask & (host_mask + 1)) == 0 &&
-         (interval.first & host_mask) == 0;
-}
-
-std::string format_interval(const Interval& interval, StoredSet::Type type) {
-  std::string text = format_value(interval.first, type);
-  const FieldValue host_mask = interval.last - interval.first;
-  if (host_mask == 0) {
-    return text;
-  }
-  const unsigned host_bit_count = std::popcount(static_cast<std::uint64_t>(host_mask)) +
-                                  std::popcount(static_cast<std::uint64_t>(host_mask >> 64U));
-  if (is_prefix(interval, type)) {
-    return fmt::format("{}/{}", text, get_data_type(type).bit_count - host_bit_count);
-  }
-  return text + "-" + format_value(interval.last, type);
-}
-
-std::string format_elements(const StoredSet& set) {
-  Intervals intervals;
-  append_stored_intervals(set, intervals);
-  std::string text = "{\n";
-  for (const Interval& interval : intervals) {
-    text.append("\t").append(format_interval(interval, set.type)).append(",\n");
-  }
-  return text + "}";
-}
 
 std::pair<std::string, const SetDeclaration*> get_named_set(const Script& script,
                                                             std::string_view name) {
@@ -248,13 +237,13 @@ std::shared_ptr<const Policy> compile_source(const PolicySource& source, bool is
 }
 
 /// As check_policy(), with the sets of at least `min_value_count` values stored.
-CheckedPolicy check_text(std::string_view text, std::size_t min_value_count) {
+CheckedPolicy check_text(std::string_view text, std::size_t min_value_count, WallTime now) {
   std::optional<PolicySource> source;
   std::vector<PolicyMessage> messages;
   try {
     ErrorList::run_or_throw(text, [&](ErrorList& errors) {
       errors.enable_load_errors();
-      SetExtractor extractor(text, {}, errors);
+      SetExtractor extractor(text, {}, now, errors);
       extractor.extract_large_sets(parse_script(text, errors), min_value_count);
       source = std::move(extractor).build_source();
       return true;
@@ -270,13 +259,13 @@ CheckedPolicy check_text(std::string_view text, std::size_t min_value_count) {
 }
 
 /// As check_policy(), without the check of nftables syntax.
-CheckedPolicy compile_new_text(std::string_view text) {
+CheckedPolicy compile_new_text(std::string_view text, WallTime now) {
   try {
-    return check_text(text,
-                      text.size() > kMaxPolicyBytes ? kMediumSetValueCount : kLargeSetValueCount);
+    return check_text(
+        text, text.size() > kMaxPolicyBytes ? kMediumSetValueCount : kLargeSetValueCount, now);
   } catch (const LimitError&) {
     // format_policy() merges elements, so a set that was stored may now be below the threshold.
-    return check_text(text, kSmallSetValueCount);
+    return check_text(text, kSmallSetValueCount, now);
   }
 }
 
@@ -303,18 +292,29 @@ void check_formatted_size(const PolicySource& source) {
       [](const Expression& expression) { return expression.operands.empty(); });
   std::size_t interval_count = 0;
   for (const StoredSet& set : source.sets) {
-    interval_count += count_intervals(set);
+    // Each deadline may split an interval, and its timeout is a value of up to 22 bytes.
+    interval_count += (set.type == StoredSet::Type::kDeadlines ? 3 : 1) * count_intervals(set);
   }
   constexpr std::size_t kMaxLineBytes = 82;  // Of an IPv6 range.
   if (value_count + 2 * interval_count <= kMaxLiteralCount &&
       2 * source.text.size() + kMaxLineBytes * interval_count <= kMaxPolicyFileBytes) {
     return;
   }
-  for (const StoredSet& set : source.sets) {
+  for (std::size_t index = 0; index < source.sets.size(); ++index) {
+    const StoredSet& set = source.sets[index];
+    const auto count_values = [&](const Interval& interval) {
+      return interval.first == interval.last || is_prefix(interval, set.type) ? 1 : 2;
+    };
+    if (has_deadlines(source.sets, index)) {
+      for (const auto& [interval, deadline] : list_timed_intervals(source.sets, index++)) {
+        value_count += count_values(interval) + (deadline != kNoDeadline ? 1 : 0);
+      }
+      continue;
+    }
     Intervals intervals;
     append_stored_intervals(set, intervals);
     for (const Interval& interval : intervals) {
-      value_count += interval.first == interval.last || is_prefix(interval, set.type) ? 1 : 2;
+      value_count += count_values(interval);
     }
   }
   check_limit({"policy"}, "value_count", value_count, kMaxLiteralCount);
@@ -326,13 +326,13 @@ void check_formatted_size(const PolicySource& source) {
 
 using policy::ErrorList;
 
-CheckedPolicy check_policy(std::string_view text) {
+CheckedPolicy check_policy(std::string_view text, WallTime now) {
   policy::check_limit({"policy"}, "byte_count", text.size(), kMaxPolicyFileBytes);
   policy::check_encoding(text);
   CheckedPolicy result;
   std::vector<PolicyMessage> messages;
   try {
-    result = policy::compile_new_text(text);
+    result = policy::compile_new_text(text, now);
   } catch (const policy::LimitError&) {
     throw;
   } catch (const PolicyError& error) {
@@ -345,7 +345,7 @@ CheckedPolicy check_policy(std::string_view text) {
   return result;
 }
 
-std::string format_policy(const PolicySource& source) {
+std::string format_policy(const PolicySource& source, WallTime now) {
   if (source.sets.empty()) {
     return source.text;
   }
@@ -367,9 +367,9 @@ std::string format_policy(const PolicySource& source) {
           set->kind == policy::Kind::kSet && set->source.text.starts_with("{ $") ? *set->operands[0]
                                                                                  : *set;
       if (content.kind == policy::Kind::kStoredSet && !editor.is_replaced(set->source)) {
-        editor.replace_token(
-            set->source,
-            policy::format_elements(source.sets[parse_stored_set_index(content, source.sets)]));
+        editor.replace_token(set->source,
+                             policy::format_elements(
+                                 source.sets, parse_stored_set_index(content, source.sets), now));
       }
     }
     return editor.build_text(false);
@@ -377,7 +377,8 @@ std::string format_policy(const PolicySource& source) {
 }
 
 PolicySource change_set_elements(const PolicySource& source, std::string_view set_name,
-                                 ElementOperation operation, std::string_view elements) {
+                                 ElementOperation operation, std::string_view elements,
+                                 std::optional<std::chrono::seconds> timeout, WallTime now) {
   std::size_t set_index = 0;
   PolicySource result = ErrorList::run_or_throw(source.text, [&](ErrorList& errors) {
     const policy::Script script = parse_script(source.text, errors);
@@ -388,7 +389,12 @@ PolicySource change_set_elements(const PolicySource& source, std::string_view se
           "set '{}' changes only by a policy load: it is no plain set of addresses or ports",
           full_name));
     }
-    policy::SetExtractor extractor(source.text, source.sets, errors);
+    if (timeout && !set->has_timeouts) {
+      throw std::invalid_argument(
+          fmt::format("set '{}' needs 'flags timeout' for elements that expire", full_name));
+    }
+    timeout = timeout ? timeout : set->default_timeout;
+    policy::SetExtractor extractor(source.text, source.sets, now, errors);
     const policy::Expression* const stored_set = set->find_stored_set();
     set_index = stored_set != nullptr ? parse_stored_set_index(*stored_set, source.sets)
                                       : extractor.extract_named_set(full_name, *set, *type);
@@ -399,11 +405,33 @@ PolicySource change_set_elements(const PolicySource& source, std::string_view se
     const policy::Script script = parse_element_list(elements, errors);
     return policy::evaluate_elements({&script.expressions.back()}, set.type, {}, errors);
   });
-  set = update_stored_set(set, values, operation == ElementOperation::kAdd);
+  if (!policy::has_deadlines(result.sets, set_index)) {
+    set = update_stored_set(set, values, operation == ElementOperation::kAdd);
+  } else if (operation == ElementOperation::kDelete) {
+    policy::delete_timed_values(result.sets, set_index, values);
+  } else {
+    policy::TimedIntervals additions;
+    for (const policy::Interval& interval : values.get_intervals()) {
+      additions.push_back({interval, policy::compute_deadline(timeout, now)});
+    }
+    policy::add_timed_values(result.sets, set_index, additions);
+  }
   policy::check_set_bytes(result.sets);
   policy::check_formatted_size(result);
   policy::compile_source(result, false);
   return result;
+}
+
+PolicySource delete_expired_elements(PolicySource source, WallTime now) {
+  for (std::size_t index = 0; index < source.sets.size(); ++index) {
+    if (policy::has_deadlines(source.sets, index)) {
+      policy::delete_expired_values(source.sets, index,
+                                    std::chrono::floor<std::chrono::seconds>(now));
+    }
+  }
+  policy::check_set_bytes(source.sets);
+  policy::compile_source(source, false);
+  return source;
 }
 
 }  // namespace flowring

@@ -114,7 +114,7 @@ std::optional<Ruleset> make_element_filter(const StoredSets& previous, const Sto
   std::array<Intervals, kAddressFamilies.size()> addresses;
   for (std::size_t index = 0; index < next.size(); ++index) {
     const StoredSet::Type type = next[index].type;
-    if (previous[index] != next[index] &&
+    if (type != StoredSet::Type::kDeadlines && previous[index] != next[index] &&
         (type == StoredSet::Type::kPort ||
          !append_differences(previous[index], next[index], kMaxIntervalCount,
                              addresses[type == StoredSet::Type::kIpv4Address ? 0 : 1]))) {

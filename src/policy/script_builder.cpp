@@ -310,7 +310,8 @@ void ScriptBuilder::add_set_flag(const Token& flag) {
 }
 
 void ScriptBuilder::set_default_timeout(const Token& /*token*/) {
-  set_->default_timeout = parse_duration(pop_expression()->source);
+  const std::chrono::seconds timeout = parse_duration(pop_expression()->source);
+  set_->default_timeout = timeout.count() != 0 ? std::optional(timeout) : std::nullopt;
   set_->has_timeouts = set_->is_evaluated_on_use = true;
 }
 

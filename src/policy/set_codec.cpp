@@ -10,17 +10,6 @@ namespace {
 /// Indexed by StoredSet::Type.
 constexpr std::array kStoredTypes{&kIpv4AddressType, &kIpv6AddressType, &kServiceType};
 
-std::size_t get_interval_bytes(StoredSet::Type type) {
-  return 2 * (type == StoredSet::Type::kIpv6Address ? sizeof(FieldValue) : sizeof(std::uint32_t));
-}
-
-Interval read_interval(StoredSet::Type type, const char* bytes) {
-  if (type == StoredSet::Type::kIpv6Address) {
-    return {read_bound<FieldValue>(bytes, 0), read_bound<FieldValue>(bytes, 1)};
-  }
-  return {read_bound<std::uint32_t>(bytes, 0), read_bound<std::uint32_t>(bytes, 1)};
-}
-
 void append_chunk_intervals(StoredSet::Type type, const SetChunk& chunk, Intervals& output) {
   for (std::size_t offset = 0; offset < chunk.bytes->size(); offset += get_interval_bytes(type)) {
     output.push_back(read_interval(type, chunk.bytes->data() + offset));
@@ -37,8 +26,7 @@ void append_chunks(const Intervals& intervals, StoredSet& set) {
     std::string bytes;
     bytes.reserve((end - index) * interval_bytes);
     for (; index < end; ++index) {
-      bytes.append(reinterpret_cast<const char*>(&intervals[index].first), interval_bytes / 2);
-      bytes.append(reinterpret_cast<const char*>(&intervals[index].last), interval_bytes / 2);
+      append_interval(set.type, intervals[index], bytes);
     }
     set.chunks.push_back(make_set_chunk(std::move(bytes)));
   }
@@ -73,6 +61,22 @@ class IntervalCursor {
 };
 
 }  // namespace
+
+std::size_t get_interval_bytes(StoredSet::Type type) {
+  return 2 * (type == StoredSet::Type::kIpv6Address ? sizeof(FieldValue) : sizeof(std::uint32_t));
+}
+
+Interval read_interval(StoredSet::Type type, const char* bytes) {
+  if (type == StoredSet::Type::kIpv6Address) {
+    return {read_bound<FieldValue>(bytes, 0), read_bound<FieldValue>(bytes, 1)};
+  }
+  return {read_bound<std::uint32_t>(bytes, 0), read_bound<std::uint32_t>(bytes, 1)};
+}
+
+void append_interval(StoredSet::Type type, const Interval& interval, std::string& bytes) {
+  bytes.append(reinterpret_cast<const char*>(&interval.first), get_interval_bytes(type) / 2);
+  bytes.append(reinterpret_cast<const char*>(&interval.last), get_interval_bytes(type) / 2);
+}
 
 const DataType& get_data_type(StoredSet::Type type) {
   return *kStoredTypes.at(static_cast<std::size_t>(type));

@@ -22,6 +22,10 @@ Key read_bound(const char* chunk_bytes, std::size_t bound_index) {
   return bound;
 }
 
+std::size_t get_interval_bytes(StoredSet::Type type);
+Interval read_interval(StoredSet::Type type, const char* bytes);
+void append_interval(StoredSet::Type type, const Interval& interval, std::string& bytes);
+
 std::size_t count_bytes(const StoredSet& set);
 std::size_t count_intervals(const StoredSet& set);
 void append_stored_intervals(const StoredSet& set, Intervals& output);

@@ -33,8 +33,9 @@ struct SetChunk {
 SetChunk make_set_chunk(std::string bytes);
 
 struct StoredSet {
-  /// The values are part of the log format.
-  enum class Type : std::uint8_t { kIpv4Address = 0, kIpv6Address = 1, kPort = 2 };
+  /// The values are part of the log format. kDeadlines is no set of values: it says when those of
+  /// the preceding set expire. See element_deadlines.h.
+  enum class Type : std::uint8_t { kIpv4Address = 0, kIpv6Address = 1, kPort = 2, kDeadlines = 3 };
 
   Type type{};
   /// In the order of their values.

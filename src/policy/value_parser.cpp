@@ -165,7 +165,8 @@ std::chrono::seconds parse_duration(const Token& token) {
 
 std::size_t parse_stored_set_index(const Expression& expression, const StoredSets& stored_sets) {
   const auto index = parse_number(expression.source.text.substr(1));
-  if (!index || *index >= stored_sets.size()) {
+  if (!index || *index >= stored_sets.size() ||
+      stored_sets[*index].type == StoredSet::Type::kDeadlines) {
     throw_error(expression.source, "undefined variable");
   }
   return static_cast<std::size_t>(*index);
@@ -196,8 +197,14 @@ void ValueList::append_values(const Expression& expression, ErrorList& errors) {
       if (!allows_timeouts) {
         throw_error(expression.source, "expected in a named set with 'flags timeout'");
       }
-      parse_duration(expression.operands[1]->source);
+      const std::chrono::seconds timeout = parse_duration(expression.operands[1]->source);
+      const std::size_t first_index = intervals.size();
       append_values(*expression.operands[0], errors);
+      // In nftables, 0 stands for the set's timeout.
+      for (std::size_t index = first_index; timeout.count() != 0 && index < intervals.size();
+           ++index) {
+        timeouts[index] = timeout;
+      }
     } else if (expression.kind == Kind::kStoredSet) {
       const std::size_t index = parse_stored_set_index(expression, stored_sets);
       if (&get_data_type(stored_sets[index].type) != &type) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <set>
 
 #include "policy/interval_set.h"
@@ -30,6 +31,8 @@ struct ValueList {
   Intervals intervals = {};
   std::set<std::size_t> stored_set_indexes = {};
   bool allows_timeouts = false;
+  /// The elements that have a timeout of their own, by their index in `intervals`.
+  std::map<std::size_t, std::chrono::seconds> timeouts = {};
 };
 
 /// Returns N for `$N`. Throws PolicyError if there is no such set.

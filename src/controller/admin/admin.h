@@ -39,7 +39,8 @@ struct ReadBarrierCommand {};
 struct LoadPolicyCommand {
   std::string text;
   StoredSets sets = {};
-  /// If not 0, the command is refused unless it replaces this policy, staged or active.
+  /// If not 0, the command changes only this policy's elements. It is refused unless it replaces
+  /// that policy, staged or active.
   RingVersion base_version = 0;
   std::optional<FencingToken> token = {};
 };

@@ -189,7 +189,7 @@ class LoadPolicyOperation : public OperationBase<LoadPolicyCommand> {
       throw std::invalid_argument("another command has changed the policy");
     }
     if (context_.chunk_keeper.are_stored(*sets_)) {
-      builder.stage_policy(command_.text, *sets_);
+      builder.stage_policy(command_.text, *sets_, command_.base_version != 0);
       return true;
     }
     if (const auto failure = context_.chunk_keeper.find_lasting_failure(now)) {

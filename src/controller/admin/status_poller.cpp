@@ -146,7 +146,7 @@ ClusterStatus StatusPoller::make_status(TimePoint now) const {
     status.ring_version = state.get_version();
     status.policy_version = state.get_active_policy().version;
     status.protocol_version = state.get_protocol_version();
-    status.rule_hit_counts = rule_hits_.get_hit_counts(status.policy_version);
+    status.rule_hit_counts = rule_hits_.get_hit_counts(state.get_active_policy().load_version);
     const MemberTable known_members = collect_known_members(now);
     // The rebalancer's summary lacks the failures that are not committed.
     status.degraded_partition_count =

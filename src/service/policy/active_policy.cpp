@@ -92,7 +92,10 @@ void ActivePolicy::activate_policy(const VersionedPolicy& policy) {
   staged_.reset();
   rules_.policy_version = policy.version;
   established_rule_index_ = rules_.policy->get_established_rule_index().value_or(kNoRule);
-  rule_hit_counts_.assign(rules_.policy->get_rule_count() + 1, 0);
+  if (std::exchange(load_version_, policy.load_version) != policy.load_version) {
+    rule_hit_counts_.clear();
+  }
+  rule_hit_counts_.resize(rules_.policy->get_rule_count() + 1);
 }
 
 TimePoint ActivePolicy::advance_compilation(TimePoint now) {

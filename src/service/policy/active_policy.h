@@ -98,6 +98,8 @@ class ActivePolicy {
   TimeoutHistory timeout_history_;
   std::uint32_t established_rule_index_ = kNoRule;
   PolicyChange active_;
+  /// Of the policy to which `rule_hit_counts_` belong.
+  RingVersion load_version_ = 0;
   std::vector<std::uint64_t> rule_hit_counts_;
   std::optional<StagedPolicy> staged_;
   /// The destructor of a future waits for its thread, which a busy core can starve for seconds.
