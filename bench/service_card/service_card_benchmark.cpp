@@ -8,6 +8,7 @@
 
 #include "base/text_file.h"
 #include "in_process_cluster.h"
+#include "traffic/generator/device_paths.h"
 #include "traffic/generator/worker.h"
 
 namespace flowring::generator {
@@ -19,16 +20,29 @@ class TimedEnvironment final : public Environment {
   TimedEnvironment(InProcessCluster& cluster, Duration interval)
       : cluster_(cluster), client_(cluster.get_client()), interval_(interval) {}
 
+  /// Later packets arrive on the device "inside" or "outside", by their source.
+  void register_devices() {
+    const Device inside = make_device("inside", kNoDeviceGroup);
+    const Device outside = make_device("outside", kNoDeviceGroup);
+    path_indexes_ = {client_.add_device_path({outside, inside}),
+                     client_.add_device_path({inside, outside})};
+    for (const std::size_t index : *path_indexes_) {
+      while (client_.get_device_path_status(index) != DevicePathStatus::kRegistered) {
+        cluster_.run_cycles();
+      }
+    }
+  }
+
   TimePoint get_time() override { return cluster_.get_time(); }
   double get_cpu_seconds() override { return 0; }
   std::size_t get_ingress_count() override { return client_.get_ingress_count(); }
   std::size_t submit(std::size_t ingress_index, std::span<const Ipv4Descriptor> descriptors,
                      std::uint64_t first_packet_id) override {
-    return count_packets(client_.submit(ingress_index, descriptors, first_packet_id, get_time()));
+    return submit_descriptors(ingress_index, descriptors, first_packet_id);
   }
   std::size_t submit(std::size_t ingress_index, std::span<const Ipv6Descriptor> descriptors,
                      std::uint64_t first_packet_id) override {
-    return count_packets(client_.submit(ingress_index, descriptors, first_packet_id, get_time()));
+    return submit_descriptors(ingress_index, descriptors, first_packet_id);
   }
 
   /// The worker sends one burst between two calls, so time passes only once it has none to send.
@@ -56,6 +70,18 @@ class TimedEnvironment final : public Environment {
  private:
   /// A longer round of cycles was preempted, and counts as the previous one.
   static constexpr Duration kMaxRoundDuration = std::chrono::milliseconds(3);
+
+  std::size_t submit_descriptors(std::size_t ingress_index, auto descriptors,
+                                 std::uint64_t first_packet_id) {
+    if (!path_indexes_) {
+      return count_packets(client_.submit(ingress_index, descriptors, first_packet_id, get_time()));
+    }
+    return submit_by_side(descriptors, [&](bool is_from_inside, auto run, std::size_t offset) {
+      client_.select_device_path((*path_indexes_)[is_from_inside ? 1 : 0]);
+      return count_packets(
+          client_.submit(ingress_index, run, first_packet_id + offset, get_time()));
+    });
+  }
 
   std::size_t count_packets(std::size_t count) {
     has_submitted_ |= count != 0;
@@ -88,6 +114,7 @@ class TimedEnvironment final : public Environment {
   InProcessCluster& cluster_;
   ClientCore& client_;
   Duration interval_;
+  std::optional<std::array<std::size_t, 2>> path_indexes_;
   std::optional<TimePoint> load_start_;
   bool has_submitted_ = false;
   Duration round_duration_{};
@@ -135,11 +162,20 @@ int run_benchmark(int argument_count, char** arguments) {
       "--policy", [&](const std::string& path) { config.policy_text = read_text_file(path); },
       "A file that accepts the generator's traffic");
   app.add_flag("!--no-arena", config.uses_arena, "For callgrind: start no threads");
+  app.add_flag_callback(
+      "--devices",
+      [&] {
+        options.devices = {"inside", "outside"};
+      },
+      "Name the devices inside and outside");
   CLI11_PARSE(app, argument_count, arguments);
 
   config.cycle_period = std::chrono::microseconds(cycle_period_us);
   InProcessCluster cluster(config);
   TimedEnvironment environment(cluster, to_duration(interval_s));
+  if (options.devices != DevicePair{}) {
+    environment.register_devices();
+  }
   const auto statistics = std::make_unique<Statistics>();
   run_worker(options, 0, environment, *statistics);
   const Counters totals = statistics->compute_totals();

@@ -6,6 +6,7 @@
 
 #include "cli/commands.h"
 #include "cli/count.h"
+#include "cli/device_options.h"
 #include "cli/launcher/cluster_directory.h"
 #include "cli/stop_signal.h"
 #include "traffic/generator/generator.h"
@@ -164,6 +165,10 @@ void add_worker_options(CLI::App& command, GeneratorOptions& options) {
                    "Packets in flight for each worker; 0 is automatic");
   command.add_option("--burst", options.burst_size,
                      "Most consecutive packets to one interface card; 512, or 2048 if embedded");
+  add_device_pair_options(
+      *command.add_option_group(
+          "Devices", "Of the packets from subscribers and public servers; swapped for the others"),
+      options.devices);
   command.add_flag("--advance-acks", options.advances_acks,
                    "Advance TCP's acknowledgement numbers, as real traffic does");
   command.add_flag("--local-cards", options.prefers_local_cards,

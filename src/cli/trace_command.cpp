@@ -127,6 +127,12 @@ std::string format_trace(const TraceResult& result, bool is_json) {
   const std::string reason(to_string(get_reason(trace.verdict)));
   add_field("verdict", action, action + "\n");
   add_field("reason", reason, reason + "\n");
+  if (is_rejection(trace.verdict)) {
+    const unsigned code = get_reject_code(trace.verdict);
+    const std::string reply =
+        code == kTcpResetCode ? "tcp reset" : fmt::format("destination unreachable, code {}", code);
+    add_field("reply", reply, reply + "\n");
+  }
   add_field("record_after", convert_record(trace.next_record), format_record(trace.next_record));
   return is_json ? json.dump(-1, ' ', false, Json::error_handler_t::replace) + "\n" : text;
 }

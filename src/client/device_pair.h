@@ -8,6 +8,8 @@ namespace flowring {
 
 /// Owns the arguments of Client::register_device_path().
 struct DevicePair {
+  bool operator==(const DevicePair&) const = default;
+
   std::string input_name;
   std::string output_name;
   std::uint32_t input_group = DeviceIdentity::kNoGroup;

@@ -395,24 +395,38 @@ class PacketDecider {
       record_change_time();
     }
     apply_policy(TrackingState::kEstablished, Reason::kEstablished);
-    if (is_steady()) {
+    if (is_stable()) {
+      mark_if_steady();
+    }
+  }
+
+  void mark_if_steady() {
+    RecordValue& value = decision_.value;
+    if (reaches_established_rule(*rules_.policy, key_)) {
       value.local_flags |= RecordValue::kSteadyFlag;
       if (rules_.staged_policy_filters_established) [[unlikely]] {
         value.policy_generation = rules_.policy_generation;  // The flag holds only under this one.
       }
+    } else if (rules_.has_sides) {
+      const unsigned side = rules_.policy->get_side(rules_.get_device_path(path_id_)) ^
+                            static_cast<unsigned>(event_.is_reversed);
+      if (reaches_established_rule(*rules_.policy, key_, side)) {
+        value.local_flags |= RecordValue::kSteadyFlag;
+        value.policy_generation = TrackerRules::get_side_generation(rules_.policy_generation, side);
+      }
     }
   }
 
-  bool is_steady() const {
+  bool is_stable() const {
     const RecordValue& value = decision_.value;
     // The short timeout of DNS would lower get_min_steady_timeout_ms() for all other flows.
-    const bool is_stable =
+    const bool has_stable_state =
         value.state == RecordState::kReplied
             ? key_.protocol != ip_protocol::kIcmpOf<Address> && !is_dns_exchange(key_, value)
             : value.state == RecordState::kEstablished &&
                   (value.shared_flags & (tcp_flags::kLastWasIgnoredSyn | tcp_flags::kRestarted)) ==
                       0;
-    return is_stable && !value.is_authenticated() && reaches_established_rule(*rules_.policy, key_);
+    return has_stable_state && !value.is_authenticated();
   }
 
   // Defined in packet_decider_load.cpp.

@@ -70,6 +70,7 @@ struct RecordValue {
   static constexpr std::uint8_t kCarriedFlags = 0x7F;
   /// kSteadyFlag: under `policy_generation`, a kData packet in either direction is accepted as
   /// established and changes only `max_ack` and `last_seen_ms`. Revalidation keeps that true.
+  /// See also TrackerRules::find_forward_side().
   static constexpr std::uint8_t kSteadyFlag = 0x40;
   /// kDirtyFlag: a replica may not have acknowledged this value. Only the service card uses it.
   static constexpr std::uint8_t kDirtyFlag = 0x80;

@@ -54,12 +54,17 @@ PolicyMatch find_opening_match(const Policy& policy, const FlowKey<Address>& key
 }
 
 /// Returns true if the established rule decides the established packets of both directions,
-/// whatever their devices. A packet with an authentication header never takes the steady path.
+/// whatever their devices. With `forward_side`, those that are not reversed are on that side, and
+/// the others on the opposite one. A packet with an authentication header never takes the steady
+/// path.
 template <typename Address>
-bool reaches_established_rule(const Policy& policy, const FlowKey<Address>& key) {
+bool reaches_established_rule(const Policy& policy, const FlowKey<Address>& key,
+                              std::optional<unsigned> forward_side = {}) {
   const auto reaches_rule = [&](bool is_reversed) {
     return policy.reaches_established_rule(
-        make_query(key, is_reversed, kUnnamedDevicePath, TrackingState::kEstablished));
+        make_query(key, is_reversed, kUnnamedDevicePath, TrackingState::kEstablished),
+        forward_side ? std::optional(*forward_side ^ static_cast<unsigned>(is_reversed))
+                     : std::nullopt);
   };
   return !policy.filters_established() || (reaches_rule(false) && reaches_rule(true));
 }
@@ -77,15 +82,26 @@ bool revalidate_value(const FlowKey<Address>& key, RecordValue& value, DevicePat
   const auto is_accepted = [&](const Policy& policy) {
     return find_opening_match(policy, key, value, path_id, rules).is_accepted;
   };
-  const Policy* const filter = find_retention_filter(rules, value.policy_generation);
+  const std::optional<unsigned> side =
+      rules.has_previous_sides
+          ? TrackerRules::find_forward_side(value, rules.previous_policy_generation)
+          : std::nullopt;
+  const Policy* const filter =
+      side ? rules.retention_filter : find_retention_filter(rules, value.policy_generation);
   const bool is_retained = filter != nullptr && is_accepted(*filter);
   if (!is_retained && !is_accepted(*rules.policy)) {
     return false;
   }
   value.policy_generation = rules.policy_generation;
-  if ((value.local_flags & RecordValue::kSteadyFlag) != 0 &&
-      !(is_retained && rules.retains_matches) && !reaches_established_rule(*rules.policy, key)) {
+  if ((value.local_flags & RecordValue::kSteadyFlag) == 0) {
+    return true;
+  }
+  // During a prevalidation, the active policy's steady path takes the new generation on any path.
+  if ((side && !rules.has_sides) || (!(is_retained && rules.retains_matches) &&
+                                     !reaches_established_rule(*rules.policy, key, side))) {
     value.local_flags &= ~RecordValue::kSteadyFlag;
+  } else if (side) {
+    value.policy_generation = TrackerRules::get_side_generation(rules.policy_generation, *side);
   }
   return true;
 }

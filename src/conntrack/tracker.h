@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 #include "base/device_path.h"
@@ -25,7 +26,20 @@ struct TrackerRules {
   /// Returns true if `policy` is known to permit the record.
   bool is_validated(const RecordValue& value) const {
     return value.policy_generation == policy_generation ||
-           value.policy_generation == staged_policy_generation;
+           value.policy_generation == staged_policy_generation ||
+           (has_sides && find_forward_side(value, policy_generation));
+  }
+
+  /// A policy with sides has two more generations after its own, for the records whose kSteadyFlag
+  /// holds only if each direction arrives on its own side. Returns the side of such a record's
+  /// packets that are not reversed.
+  static std::optional<unsigned> find_forward_side(const RecordValue& value,
+                                                   std::uint8_t generation) {
+    const unsigned side = value.policy_generation - get_side_generation(generation, 0);
+    return side <= 1 ? std::optional(side) : std::nullopt;
+  }
+  static std::uint8_t get_side_generation(std::uint8_t generation, unsigned forward_side) {
+    return generation + 1 + forward_side;
   }
 
   const DevicePath& get_device_path(DevicePathId id) const {
@@ -51,6 +65,9 @@ struct TrackerRules {
   const std::vector<DevicePath>* device_paths = nullptr;
   /// The ring version that names `policy` on all cards, whose generations differ.
   std::uint32_t policy_version = 0;
+  /// Records may have the side generations of `policy_generation`, and of the previous one.
+  bool has_sides = false;
+  bool has_previous_sides = false;
 };
 
 /// The device paths of a packet and of its existing record.

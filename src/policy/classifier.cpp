@@ -101,7 +101,7 @@ std::uint32_t find_min_result(const std::vector<std::uint16_t>& results, std::ui
 }  // namespace
 
 template <typename Address>
-Classifier<Address>::Classifier(const Ruleset& ruleset)
+Classifier<Address>::Classifier(const Ruleset& ruleset, const PathSplit* split)
     : default_result_(encode_result(ruleset.rules.size(),
                                     ruleset.is_accepted_by_default[kFamilyIndex<Address>])) {
   std::vector<std::uint32_t> rule_indexes;
@@ -112,11 +112,11 @@ Classifier<Address>::Classifier(const Ruleset& ruleset)
   }
   boxes_ = BoxClassifier<AddressKey>(ruleset.rules, rule_indexes);
   build_bit_vectors(ruleset, compute_rule_order(ruleset.rules, std::move(rule_indexes)));
-  const bool needs_program = !ruleset.is_first_match_list();
+  const bool needs_program = !ruleset.is_first_match_list() || split != nullptr;
   const bool tests_devices = input_devices_.is_tested() || output_devices_.is_tested();
   if (needs_program) {
-    program_ =
-        std::make_unique<const RuleProgram>(ruleset, decode_result(default_result_).is_accepted);
+    program_ = std::make_unique<const RuleProgram>(ruleset, split,
+                                                   decode_result(default_result_).is_accepted);
   }
   if (results_.size() <= kRulesPerWord) {
     unnamed_path_word_ = find_word(kUnnamedDevicePath);

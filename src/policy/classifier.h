@@ -21,11 +21,12 @@ namespace flowring::policy {
 template <typename Address>
 class Classifier {
  public:
-  /// Keeps no reference to `ruleset`. Throws PolicyError beyond a memory limit.
-  explicit Classifier(const Ruleset& ruleset);
+  /// Keeps no reference to its arguments. `split` may be null. Throws PolicyError beyond a memory
+  /// limit.
+  Classifier(const Ruleset& ruleset, const PathSplit* split);
 
-  /// A null `query.device_path` stands for any path: the search ends at the first rule that would
-  /// match on some paths only, or that has a statement.
+  /// A null `query.device_path` stands for any path of `query.side_mask`: the search ends at the
+  /// first rule that would match on some paths only, or that has a statement.
   PolicyMatch find_match(const PolicyQuery<Address>& query, StatementHandler* handler) const {
     return search_(*this, query, handler);
   }

@@ -24,12 +24,15 @@ struct StateHandling {
   /// An earlier rule matches some of them.
   bool has_conditional_rule = false;
   bool can_accept = false;
+  /// The first of those that tests a device.
+  const Rule* device_rule = nullptr;
 };
 
 StateHandling analyze_state(const Ruleset& ruleset, std::size_t family_index, TrackingState state) {
   bool can_drop = false;
   bool can_accept = false;
   bool has_conditional_rule = false;
+  const Rule* device_rule = nullptr;
   PolicyMatch remainder{ruleset.is_accepted_by_default[family_index],
                         static_cast<std::uint32_t>(ruleset.sources.size())};
   // Of the conditional rules that continue the search elsewhere.
@@ -45,6 +48,7 @@ StateHandling analyze_state(const Ruleset& ruleset, std::size_t family_index, Tr
       can_accept = can_accept || rule.is_accepted == true;
       max_next_index = std::max<std::size_t>({max_next_index, rule.next_index, rule.failure_index});
       has_conditional_rule = true;
+      device_rule = device_rule == nullptr && rule.tests_devices() ? &rule : device_rule;
       continue;
     }
     if (max_next_index >= index) {  // Some packets reach rules that this search skips.
@@ -57,7 +61,7 @@ StateHandling analyze_state(const Ruleset& ruleset, std::size_t family_index, Tr
     index = rule.next_index;
   }
   return {remainder, can_drop || !remainder.is_accepted, has_conditional_rule,
-          can_accept || remainder.is_accepted};
+          can_accept || remainder.is_accepted, device_rule};
 }
 
 /// Returns the handling of IPv4 and of IPv6.
@@ -71,6 +75,14 @@ std::optional<PolicyMatch> find_constant_match(const Ruleset& ruleset, TrackingS
   return ipv4.has_conditional_rule || ipv6.has_conditional_rule || ipv4.remainder != ipv6.remainder
              ? std::nullopt
              : std::optional(ipv4.remainder);
+}
+
+std::unique_ptr<const policy::PathSplit> find_path_split(const Ruleset& ruleset) {
+  const auto [ipv4, ipv6] = analyze_state(ruleset, TrackingState::kEstablished);
+  const Rule* const rule = ipv4.device_rule != nullptr ? ipv4.device_rule : ipv6.device_rule;
+  return rule != nullptr && ipv4.remainder.is_accepted && ipv6.remainder.is_accepted
+             ? std::make_unique<const policy::PathSplit>(*rule)
+             : nullptr;
 }
 
 /// Appends a rule's text as one line: each continuation, with its comment lines, becomes a space.
@@ -88,7 +100,9 @@ void append_joined_lines(std::string_view text, std::string& output) {
 }  // namespace
 
 struct Policy::Classifiers {
-  explicit Classifiers(const Ruleset& ruleset) : by_family(ruleset, ruleset) {
+  Classifiers(const Ruleset& ruleset, const policy::PathSplit* split)
+      : by_family(Classifier<Ipv4Address>(ruleset, split),
+                  Classifier<Ipv6Address>(ruleset, split)) {
     std::apply([&](const auto&... classifiers) { (classifiers.list_memory(memory), ...); },
                by_family);
     for (const std::span range : memory) {
@@ -102,7 +116,8 @@ struct Policy::Classifiers {
 };
 
 Policy::Policy(const Ruleset& ruleset)
-    : classifiers_(std::make_unique<const Classifiers>(ruleset)),
+    : path_split_(find_path_split(ruleset)),
+      classifiers_(std::make_unique<const Classifiers>(ruleset, path_split_.get())),
       reject_replies_(ruleset.reject_replies),
       counter_uses_(ruleset.counter_uses),
       limits_(ruleset.limits),
@@ -113,7 +128,7 @@ Policy::Policy(const Ruleset& ruleset)
     first_rules.rules.assign(
         ruleset.rules.begin(),
         ruleset.rules.begin() + static_cast<std::ptrdiff_t>(ruleset.pre_tracking_rule_count));
-    pre_tracking_classifiers_ = std::make_unique<const Classifiers>(first_rules);
+    pre_tracking_classifiers_ = std::make_unique<const Classifiers>(first_rules, nullptr);
   }
   constexpr std::size_t kMaxCachedBytes = std::size_t{64} << 10U;
   is_small_ =
@@ -180,6 +195,13 @@ std::string_view Policy::get_rule_text(std::uint32_t rule_index) const {
   return std::string_view(rule_texts_).substr(source.text_offset, source.text_length);
 }
 
+unsigned Policy::get_side(const DevicePath& path) const { return path_split_->get_side(path); }
+
+bool Policy::has_same_sides(const Policy& other) const {
+  return has_sides() && other.has_sides() ? *path_split_ == *other.path_split_
+                                          : has_sides() == other.has_sides();
+}
+
 bool Policy::distinguishes_paths(bool is_ipv6, const DevicePath& left,
                                  const DevicePath& right) const {
   const auto& [ipv4, ipv6] = classifiers_->by_family;
@@ -222,7 +244,7 @@ PolicyChange compile_policy_change(const PolicyChange& previous, std::string_vie
     return change;
   }
   std::optional<Ruleset> filter;
-  if (text == previous.source->text) {
+  if (text == previous.source->text && change.policy->has_same_sides(*previous.policy)) {
     filter = policy::make_element_filter(previous.source->sets, sets);
   }
   change.retains_matches = filter.has_value();

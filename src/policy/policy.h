@@ -33,6 +33,8 @@ struct PolicyQuery {
   /// If false, no port, ICMP type or ICMP code expression matches, negated or not.
   bool has_transport_header = true;
   TrackingState state = TrackingState::kNew;
+  /// With a null `device_path`: bit N is set if the path may be on side N.
+  std::uint8_t side_mask = 0;
   const DevicePath* device_path = &kUnnamedDevicePath;
 };
 
@@ -55,6 +57,7 @@ struct CounterUse {
 namespace policy {
 struct Ruleset;
 struct ParsedText;
+class PathSplit;
 }  // namespace policy
 
 /// A compiled nftables policy. Immutable, so any number of threads may share one.
@@ -107,15 +110,24 @@ class Policy {
   bool can_accept_invalid() const { return can_accept_invalid_; }
 
   /// True if the established rule decides the established packets of `query`'s tuple on every
-  /// device path.
+  /// device path, or on every path of `side`.
   template <typename Address>
-  bool reaches_established_rule(PolicyQuery<Address> query) const {
+  bool reaches_established_rule(PolicyQuery<Address> query,
+                                std::optional<unsigned> side = {}) const {
     query.state = TrackingState::kEstablished;
     query.device_path = nullptr;
+    query.side_mask = side ? 1U << *side : 3;
     return !filters_established_ ||
            (established_rule_index_ &&
             evaluate(query) == PolicyMatch{true, *established_rule_index_});
   }
+
+  /// True if a rule ahead of the established rule tests a device. That test divides the paths into
+  /// the sides 0 and 1, such as the outside and the inside for a rule against spoofed sources.
+  bool has_sides() const { return path_split_ != nullptr; }
+  /// Requires has_sides().
+  unsigned get_side(const DevicePath& path) const;
+  bool has_same_sides(const Policy& other) const;
 
   /// False if every rule matches the same packets on both device paths.
   bool distinguishes_paths(bool is_ipv6, const DevicePath& left, const DevicePath& right) const;
@@ -139,6 +151,7 @@ class Policy {
     std::uint32_t text_length;
   };
 
+  std::unique_ptr<const policy::PathSplit> path_split_;
   std::unique_ptr<const Classifiers> classifiers_;
   /// Null without such rules.
   std::unique_ptr<const Classifiers> pre_tracking_classifiers_;
@@ -168,7 +181,7 @@ struct PolicyChange {
   /// much smaller than `policy`.
   std::shared_ptr<const Policy> retention_filter;
   /// If so, the same rule decides in both policies what the filter accepts, in any state and in
-  /// both directions.
+  /// both directions, and the policies have the same sides.
   bool retains_matches = false;
   /// Saves the next change from parsing this text again.
   std::shared_ptr<const policy::ParsedText> source;

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "policy/address_value.h"
+#include "policy/path_split.h"
 #include "policy/policy_limits.h"
 #include "policy/ruleset.h"
 #include "policy/set_index.h"
@@ -16,7 +17,8 @@ namespace flowring::policy {
 /// What follows a match in a ruleset whose first matching rule does not always decide. Immutable.
 class RuleProgram {
  public:
-  RuleProgram(const Ruleset& ruleset, bool is_accepted_by_default) : limits_(ruleset.limits) {
+  RuleProgram(const Ruleset& ruleset, const PathSplit* split, bool is_accepted_by_default)
+      : limits_(ruleset.limits) {
     steps_.reserve(ruleset.rules.size() + 1);
     for (const Rule& rule : ruleset.rules) {
       const bool needs_packet = rule.tests_devices() || !rule.statements.empty();
@@ -24,6 +26,7 @@ class RuleProgram {
                         rule.next_index,
                         rule.failure_index,
                         needs_packet,
+                        split != nullptr ? split->compute_side_mask(rule) : kBothSides,
                         rule.set_tests,
                         rule.statements});
     }
@@ -46,7 +49,11 @@ class RuleProgram {
       }
       if (step.needs_packet) {
         if (query.device_path == nullptr) {
-          return {false, step.match.rule_index};
+          if ((step.side_mask & query.side_mask) != 0) {
+            return {false, step.match.rule_index};
+          }
+          ++index;
+          continue;
         }
         if (handler == nullptr) {
           alternatives.add_index(step.failure_index);
@@ -66,12 +73,16 @@ class RuleProgram {
   }
 
  private:
+  static constexpr std::uint8_t kBothSides = 3;
+
   struct Step {
     PolicyMatch match;
     std::uint32_t next_index = 0;
     std::uint32_t failure_index = 0;
     /// It tests devices or has statements.
     bool needs_packet = false;
+    /// See PathSplit::compute_side_mask().
+    std::uint8_t side_mask = 0;
     std::vector<SetTest> set_tests = {};
     std::vector<Statement> statements = {};
   };

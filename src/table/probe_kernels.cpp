@@ -46,6 +46,7 @@ void find_home_buckets(ProbeColumns& probes, const ProbeArguments arguments) {
 }
 
 /// Advances each of `probes`, which may be `state.unfinished`, by one bucket.
+template <bool kHasSides>
 void probe_buckets(ProbeState& state, const ProbeColumns& probes, const SteadyFilter filter,
                    HitHandler& handler) {
   // The lines of a large batch leave the first-level cache before they are probed.
@@ -64,7 +65,7 @@ void probe_buckets(ProbeState& state, const ProbeColumns& probes, const SteadyFi
     Slot* const bucket = probes.slots[index];
     Slot* const slot = bucket + static_cast<int>(bucket->id != id);
     if (slot->id == id) [[likely]] {
-      answer_hit(probes.requests[index], slot, filter, handler);
+      answer_hit<kHasSides>(probes.requests[index], slot, filter, handler);
     } else if (bucket[1].is_empty()) {
       state.mark_unanswered(probes.requests[index].index,
                             bucket + static_cast<int>(!bucket->is_empty()));
@@ -81,9 +82,11 @@ void probe_buckets(ProbeState& state, const ProbeColumns& probes, const SteadyFi
 
 void run_probes(ProbeState& state, const ProbeArguments& arguments, HitHandler& handler) {
   find_home_buckets(state.all, arguments);
-  probe_buckets(state, state.all, arguments.steady_filter, handler);
+  const auto probe =
+      arguments.steady_filter.sides != nullptr ? probe_buckets<true> : probe_buckets<false>;
+  probe(state, state.all, arguments.steady_filter, handler);
   while (state.unfinished.count != 0) {
-    probe_buckets(state, state.unfinished, arguments.steady_filter, handler);
+    probe(state, state.unfinished, arguments.steady_filter, handler);
   }
 }
 

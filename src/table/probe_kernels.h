@@ -31,10 +31,24 @@ struct SteadyFilter {
   std::uint32_t now_ms = 0;
   std::uint32_t min_timeout_ms = 0;
   std::array<std::uint16_t, 2> policy_generations{};
+  /// If not null: the side of each request's device path, or kUnknownSide, by its index in the
+  /// batch.
+  const std::uint8_t* sides = nullptr;
 
-  bool matches_record(const RecordValue& value) const {
+  static constexpr std::uint8_t kUnknownSide = UINT8_MAX;
+
+  /// True if `value` has a side generation of `generation`, and a request on `side` suits it.
+  static bool matches_side(const RecordValue& value, std::uint8_t generation, bool is_reversed,
+                           std::uint8_t side) {
+    return value.policy_generation == generation + 1 + (side ^ static_cast<int>(is_reversed));
+  }
+
+  /// `kHasSides` requires `sides`.
+  template <bool kHasSides>
+  bool matches_record(const RecordValue& value, bool is_reversed, std::size_t index) const {
     return now_ms - value.last_seen_ms < min_timeout_ms &&
-           (value.policy_generation == policy_generations[0] ||
+           ((kHasSides && matches_side(value, policy_generations[0], is_reversed, sides[index])) ||
+            value.policy_generation == policy_generations[0] ||
             value.policy_generation == policy_generations[1]);
   }
 };
@@ -116,13 +130,14 @@ extern const ProbeKernels kPortableProbeKernels;
 const ProbeKernels& select_probe_kernels();
 
 /// Applies a request that `filter` selects to its record, and passes any other to `handler`.
+template <bool kHasSides>
 inline void answer_hit(ProbeRequest request, Slot* slot, const SteadyFilter& filter,
                        HitHandler& handler) {
   using namespace request_format;
   const bool is_reversed = (request.format & kReversed) != 0;
   if ((request.format & (kFull | kExpanded)) != kFull && !request.is_unauthorized &&
       is_steady_sequence(slot->value, is_reversed, request.sequence) &&
-      filter.matches_record(slot->value)) [[likely]] {
+      filter.matches_record<kHasSides>(slot->value, is_reversed, request.index)) [[likely]] {
     update_steady_record(slot->value, is_reversed, request.sequence, filter.now_ms);
   } else {
     handler.handle_hit(request.index, slot);

@@ -342,7 +342,7 @@ class GroupProber {
     }
     for (unsigned rest = lanes & is_hit; rest != 0; rest &= rest - 1) {
       const int lane = std::countr_zero(rest);
-      answer_hit(requests[lane], slots[lane], arguments_.steady_filter, handler_);
+      answer_hit<false>(requests[lane], slots[lane], arguments_.steady_filter, handler_);
     }
   }
 
@@ -356,7 +356,7 @@ class GroupProber {
 FLOWRING_AVX512 void run_probes(ProbeState& state, const ProbeArguments& arguments,
                                 HitHandler& handler) {
   std::size_t count = state.all.count;
-  if (count < kMinRequestCount) {
+  if (count < kMinRequestCount || arguments.steady_filter.sides != nullptr) {
     return kPortableProbeKernels.run_probes(state, arguments, handler);
   }
   GroupProber prober(state, arguments, handler);

@@ -219,7 +219,8 @@ MUTATIONS = {
     "inherited_acknowledgements": Edit(
         "service/partition/partition.h", "slot.value.assume_lost_acks();", ""),
     "inherited_policy_version": Edit(
-        "service/replication/stream_receiver.cpp", "== rules_.policy_version", "!= 0"),
+        "service/replication/entry_validation.h", "argument == rules.policy_version",
+        "argument != 0"),
     "unkeyed_inherited_record": Edit(
         "service/replication/stream_receiver.cpp", "executor_.may_have_unkeyed_requests(item.id)",
         "false"),

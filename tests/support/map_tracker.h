@@ -26,7 +26,7 @@ class MapTracker {
 
   void load_policy(std::string_view policy_text) {
     policy_ = compile_policy(policy_text);
-    ++policy_generation_;
+    policy_generation_ += 3;  // With its side generations.
   }
 
   TrackerRules get_rules() const {
@@ -34,7 +34,8 @@ class MapTracker {
             .timeouts = &timeouts,
             .policy_generation = policy_generation_,
             .is_pickup_enabled = is_pickup_enabled,
-            .device_paths = &device_paths};
+            .device_paths = &device_paths,
+            .has_sides = policy_->has_sides()};
   }
 
   /// A packet that may be re-sent needs a `packet_number`.

@@ -88,6 +88,7 @@ class BatchProcessor {
 
   // The stages, in order.
   void add_lookups(const Batch& batch, RingVersion latest_term);
+  void record_sides(const Batch& batch);
   void run_lookups(const Batch& first_batch, TimePoint now);
   void answer_steady_lookups(TimePoint now);
   void revalidate_lookups();
@@ -132,6 +133,10 @@ class BatchProcessor {
   MissList<Ipv4Address> ipv4_misses_;
   MissList<Ipv6Address> ipv6_misses_;
   std::vector<Verdict> verdicts_;
+  /// Only under a policy with sides: ActivePolicy::get_side() of each request, by its index in
+  /// `lookups_` and by its tag.
+  std::array<std::uint8_t, kMaxLookupCount> lookup_sides_{};
+  std::vector<std::uint8_t> tag_sides_;
 };
 
 }  // namespace flowring

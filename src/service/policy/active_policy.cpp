@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "base/background_thread.h"
+#include "table/probe_kernels.h"
 
 namespace flowring {
 namespace {
@@ -49,6 +50,7 @@ void ActivePolicy::handle_state_change(TimePoint now) {
   if (state_.get_active_policy().version != rules_.policy_version) {
     activate_policy(state_.get_active_policy());
   }
+  update_path_sides();
   const VersionedPolicy& staged = state_.get_staged_policy();
   if (staged.version > (staged_ ? staged_->source.version : rules_.policy_version)) {
     replace_staged_policy(staged, now + compute_compilation_delay(card_id_, state_));
@@ -87,8 +89,9 @@ void ActivePolicy::activate_policy(const VersionedPolicy& policy) {
     rules_ = *staged_->rules;
   } else {
     rules_ = make_next_rules(active_);
-    rules_.policy_generation = allocate_generation();
+    rules_.policy_generation = allocate_generations(*active_.policy);
   }
+  rules_.has_sides = active_.policy->has_sides();
   staged_.reset();
   rules_.policy_version = policy.version;
   established_rule_index_ = rules_.policy->get_established_rule_index().value_or(kNoRule);
@@ -135,7 +138,7 @@ void ActivePolicy::finish_compilation() {
   staged_->is_ready = is_revalidation_fast(rules, rules_.policy_generation) ||
                       rules_.staged_policy_generation != TrackerRules::kNoGeneration;
   if (!staged_->is_ready) {
-    rules.policy_generation = allocate_generation();
+    rules.policy_generation = allocate_generations(*rules.policy);
     rules_.staged_policy_generation = rules.policy_generation;
     rules_.staged_policy_filters_established = rules.policy->filters_established();
     staged_->rules = rules;
@@ -150,15 +153,36 @@ TrackerRules ActivePolicy::make_next_rules(const PolicyChange& change) const {
           .retention_filter = change.retention_filter.get(),
           .retains_matches = change.retains_matches,
           .previous_policy_generation = rules_.policy_generation,
-          .device_paths = &state_.get_device_paths()};
+          .device_paths = &state_.get_device_paths(),
+          .has_previous_sides = rules_.has_sides};
+}
+
+void ActivePolicy::update_path_sides() {
+  if (rules_.has_sides) {
+    path_sides_.fill(SteadyFilter::kUnknownSide);
+    std::ranges::transform(state_.get_device_paths(), path_sides_.begin(),
+                           [&](const DevicePath& path) { return rules_.policy->get_side(path); });
+  }
+}
+
+std::uint8_t ActivePolicy::allocate_generations(const Policy& policy) {
+  std::uint8_t generation = allocate_generation();
+  if (policy.has_sides()) {
+    while (generation > UINT8_MAX - 2) {
+      generation = allocate_generation();
+    }
+    allocate_generation();
+    allocate_generation();
+  }
+  return generation;
 }
 
 // A record has 8 bits for its generation, so a number is used again 255 calls later. Records get
-// it at most until the second of those calls. Each call clears the generation in 1 of 254
-// partitions, so by then no record has it.
+// it at most until the second next policy has its generations, which is within 12 of those calls.
+// Each call clears the generation in 1 of 240 partitions, so by then no record has it.
 std::uint8_t ActivePolicy::allocate_generation() {
   constexpr std::uint32_t kGenerationCount = 255;
-  constexpr std::uint32_t kClearingPeriod = kGenerationCount - 1;
+  constexpr std::uint32_t kClearingPeriod = 240;
   ++generation_count_;
   for (auto id = static_cast<PartitionId>(generation_count_ % kClearingPeriod);
        id < store_.get_partition_count(); id += kClearingPeriod) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <future>
 #include <optional>
@@ -58,6 +59,12 @@ class ActivePolicy {
   /// Requires that find_prevalidation_rules() is not nullptr.
   void finish_prevalidation() { staged_->is_ready = true; }
 
+  /// Requires get_rules().has_sides. Returns Policy::get_side(), or SteadyFilter::kUnknownSide for
+  /// a path that this card's log does not have yet.
+  std::uint8_t get_side(DevicePathId id) const {
+    return path_sides_[std::min<std::size_t>(id, kMaxDevicePathId + 1)];
+  }
+
   /// Ignores kNoRule.
   void count_rule_hits(std::uint32_t rule_index, std::uint64_t count = 1) {
     if (rule_index != kNoRule) {
@@ -85,6 +92,9 @@ class ActivePolicy {
   void start_compilation();
   void finish_compilation();
   TrackerRules make_next_rules(const PolicyChange& change) const;
+  void update_path_sides();
+  /// Also allocates the side generations of `policy`.
+  std::uint8_t allocate_generations(const Policy& policy);
   std::uint8_t allocate_generation();
 
   const ClusterState& state_;
@@ -98,6 +108,7 @@ class ActivePolicy {
   TimeoutHistory timeout_history_;
   std::uint32_t established_rule_index_ = kNoRule;
   PolicyChange active_;
+  std::array<std::uint8_t, kMaxDevicePathId + 2> path_sides_{};
   /// Of the policy to which `rule_hit_counts_` belong.
   RingVersion load_version_ = 0;
   std::vector<std::uint64_t> rule_hit_counts_;

@@ -7,6 +7,8 @@
 #include <string_view>
 #include <vector>
 
+#include "client/device_pair.h"
+
 namespace flowring::generator {
 
 enum class Profile : std::uint8_t {
@@ -86,6 +88,9 @@ struct GeneratorOptions {
   /// packets/s. Off so that a run measures the cluster's interface cards; set it to measure an
   /// application that steers. See journal/embedded-steering.md.
   bool is_embedded = false;
+
+  /// Of the packets from subscribers and public servers. The others have the opposite path.
+  DevicePair devices;
 
   double timeline_interval_s = 1;
   std::string history_path;

@@ -1,5 +1,7 @@
 #include "traffic/generator/stream.h"
 
+#include <algorithm>
+
 namespace flowring::generator {
 namespace {
 
@@ -17,6 +19,7 @@ Stream::Stream(const StreamConfig& config, const GeneratorOptions& options,
       checker_(checker),
       environment_(environment),
       has_hot_connections_(options.hot_connection_count != 0),
+      has_devices_(options.devices != DevicePair{}),
       ingress_index_(config.seed % environment.get_ingress_count()),
       workload_(config, options, environment.get_time()) {}
 
@@ -89,6 +92,14 @@ std::uint32_t Stream::send_batch(std::uint32_t due_count, TimePoint now) {
   if (packet_count == 0) {
     batches_.release_batch(batch);
     return 0;
+  }
+  if (has_devices_) {
+    // Each submit() has one device path, so this groups the data packets by their direction.
+    const auto indices = std::span(batch.packets.connection_indices)
+                             .first(packet_count)
+                             .subspan(batch.packets.control_count);
+    std::partition(indices.begin(), indices.end(),
+                   [](std::uint32_t index) { return index % 2 == 0; });
   }
   const PacketSchedule& schedule = schedule_.get_next_schedule();
   batch.set_due_times(schedule.get_due_time(0, now), schedule.get_due_time(packet_count - 1, now));

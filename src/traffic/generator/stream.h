@@ -43,6 +43,7 @@ class Stream {
   Environment& environment_;
   bool has_hot_connections_;
   SharedSchedule schedule_;
+  bool has_devices_;
   std::size_t ingress_index_;
   unsigned side_ = 0;
   double burst_credit_ = 0;

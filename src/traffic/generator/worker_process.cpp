@@ -11,6 +11,7 @@
 #include "base/heap_reserve.h"
 #include "base/session_priority.h"
 #include "flowring/client.h"
+#include "traffic/generator/device_paths.h"
 #include "traffic/generator/packet.h"
 #include "traffic/generator/process_environment.h"
 #include "traffic/generator/worker.h"
@@ -36,6 +37,12 @@ class ClientEnvironment final : public ProcessEnvironment {
                  .prefers_local_cards = context.options.prefers_local_cards},
                 context.options.is_embedded ? Steering::kEmbedded : Steering::kStandalone) {
     client_.enable_replies();
+    if (const DevicePair& devices = context.options.devices; devices != DevicePair{}) {
+      const DeviceIdentity inside{devices.input_name, devices.input_group};
+      const DeviceIdentity outside{devices.output_name, devices.output_group};
+      path_indexes_ = {client_.register_device_path(outside, inside),
+                       client_.register_device_path(inside, outside)};
+    }
     if (context.options.is_embedded && !client_.is_steering()) {
       fmt::print(
           stderr,
@@ -47,11 +54,11 @@ class ClientEnvironment final : public ProcessEnvironment {
 
   std::size_t submit(std::size_t ingress_index, std::span<const Ipv4Descriptor> descriptors,
                      std::uint64_t first_packet_id) override {
-    return client_.submit(ingress_index, descriptors, first_packet_id);
+    return submit_descriptors(ingress_index, descriptors, first_packet_id);
   }
   std::size_t submit(std::size_t ingress_index, std::span<const Ipv6Descriptor> descriptors,
                      std::uint64_t first_packet_id) override {
-    return client_.submit(ingress_index, descriptors, first_packet_id);
+    return submit_descriptors(ingress_index, descriptors, first_packet_id);
   }
 
   std::uint32_t compute_syn_cookie(const Ipv4Descriptor& syn) override {
@@ -73,8 +80,23 @@ class ClientEnvironment final : public ProcessEnvironment {
   }
 
  private:
+  template <typename Address>
+  std::size_t submit_descriptors(std::size_t ingress_index,
+                                 std::span<const Descriptor<Address>> descriptors,
+                                 std::uint64_t first_packet_id) {
+    if (!path_indexes_) {
+      return client_.submit(ingress_index, descriptors, first_packet_id);
+    }
+    return submit_by_side(descriptors, [&](bool is_from_inside, auto run, std::size_t offset) {
+      client_.select_device_path((*path_indexes_)[is_from_inside ? 1 : 0]);
+      return client_.submit(ingress_index, run, first_packet_id + offset);
+    });
+  }
+
   bool is_pinned_;
   Client client_;
+  /// Of the packets from outside and from inside, if the options name a device.
+  std::optional<std::array<std::size_t, 2>> path_indexes_;
 };
 
 void configure_process(const std::vector<int>& cpus, pid_t parent_pid) {

@@ -76,6 +76,27 @@ TYPED_TEST(ClassifierTest, established_rule_decides_on_every_path_if_it_is_reach
   EXPECT_GT(reached_count, 1000);
 }
 
+TYPED_TEST(ClassifierTest, established_rule_decides_on_every_path_of_a_side_if_it_is_reached) {
+  int one_side_count = 0;
+  for (std::uint64_t seed = 0; seed < 500; ++seed) {
+    RandomScript generator(seed, /*has_statements=*/true);
+    const auto policy = compile_policy(generator.generate_text(seed % 50 == 0 ? 200 : 0));
+    for (int index = 0; policy->has_sides() && index < 100; ++index) {
+      auto query = generator.generate_query<TypeParam>();
+      query.state = TrackingState::kEstablished;
+      if (policy->reaches_established_rule(query, policy->get_side(*query.device_path))) {
+        one_side_count += policy->reaches_established_rule(query) ? 0 : 1;
+        RecordingHandler handler(0);
+        ASSERT_EQ(policy->evaluate(query, &handler),
+                  (PolicyMatch{true, *policy->get_established_rule_index()}))
+            << "seed=" << seed;
+        ASSERT_TRUE(handler.calls.empty()) << "seed=" << seed;
+      }
+    }
+  }
+  EXPECT_GT(one_side_count, 100);
+}
+
 TYPED_TEST(ClassifierTest, invalid_match_decides_every_invalid_packet) {
   int policy_count = 0;
   for (std::uint64_t seed = 0; seed < 500; ++seed) {

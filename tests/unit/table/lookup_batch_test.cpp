@@ -99,7 +99,7 @@ std::vector<std::uint32_t> run_model(Scenario& scenario) {
     if ((request.format & kFull) == 0 &&
         TagDeadlines{scenario.deadlines, {}}.is_authorized(view.tags) &&
         is_steady_sequence(slot.value, is_reversed, request.sequence) &&
-        kFilter.matches_record(slot.value)) {
+        kFilter.matches_record<false>(slot.value, false, 0)) {
       update_steady_record(slot.value, is_reversed, request.sequence, kNowMs);
     } else if (slot.is_empty() || !visit_record(slot.value, tag)) {
       unanswered_tags.push_back(tag);
