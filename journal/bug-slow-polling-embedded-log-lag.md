@@ -1,4 +1,4 @@
-# An embedded client that polls rarely fails saved packets after a failover (open)
+# An embedded client that polls rarely failed saved packets after a failover
 
 **Found by.** An independent test of the clients.
 
@@ -6,6 +6,18 @@
 
 **Cause.** The repair sends the client about 220 KB of control messages, and a poll reads about `kChannelByteBudget` (24 KiB) of them from each link. Until the log has caught up, `MemberAgent::admit_message()` holds every reply with a newer ring version, and `EmbeddedCard::get_status()` still returns `kAvailable`. The client also requests the missing entries, whose copies use later polls' budgets.
 
-**Fix.** None yet. As an experiment, `LinkPoller::read_control_messages()` got 64 times the budget in the client: one poll read 221 KB, and all 700 packets were accepted in both of two runs. That change was not kept. It covers only shared memory links, would lengthen every card's cycles, and came too late to be tested. A fix could repeat the duty cycle in `Client::poll()` while control input remains, or use standalone cards while replies are held.
+**A second cause** made it last for seconds. The leader's answers to heartbeats wait behind those entries, so the client seeks the leader, and each heartbeat starts a discovery. Its event gets a duty cycle of its own, which reads no message.
+With one cycle per poll and one heartbeat per poll, the client never read a message again.
 
-**Tests.** `client_that_polls_every_200_ms_follows_a_repair` is expected to fail. It sets the simulated `control_byte_budget`, so a fix in the transport or in `Client` must be modeled there too. `client_that_reads_all_control_messages_follows_a_repair` differs only in that budget, and passes.
+**Fix.** A poll repeats a cycle that had an event. After a gap of over 1/64 of `max_hold_ms`, it also continues while replies wait for the log, for at most a quarter of the gap and `suspicion_timeout_ms`.
+
+| Attempt | Failed packets in the simulator | Of 500 with real processes |
+|---|---|---|
+| None | | 360 |
+| Standalone cards while replies are held | 185: the events hid their verdicts too. I took that for an artifact of the simulator | |
+| Only the continued poll | 5, since the client took nine polls to report the paused card | 280, in 7 of 8 runs |
+| That, the repeated cycle, and [faster ticks](bug-slow-polling-interface-failover.md) | 0 | 0, in 3 of 3 runs |
+
+A larger budget for control messages would cover only shared memory, because a UDP link's window also limits a poll.
+
+**Test.** `client_that_polls_every_200_ms_follows_a_repair`. `Clients::poll_client` models the loop of `Client::poll()`.

@@ -103,7 +103,9 @@ class Client::Implementation {
         transport.transmit_output(now);
       }
     }
-    duty_cycle.run_once();
+    do {
+      duty_cycle.run_once();
+    } while (core.consume_peer_event());
     while (duty_cycle.get_time() < core.get_min_poll_end_time()) [[unlikely]] {
         duty_cycle.run_or_wait_until(core.get_min_poll_end_time());
       }

@@ -14,6 +14,7 @@
 #include "flowring/descriptor.h"
 #include "flowring/packet_result.h"
 #include "packet/packet_parser.h"
+#include "steering/polling_interval.h"
 #include "wire/state_machine.h"
 
 namespace flowring {
@@ -89,10 +90,16 @@ class ClientCore final : public StateMachine,
   std::size_t get_free_count() const;
 
   /// The application should keep polling until this time, which is at most a suspicion timeout
-  /// away. See CardSession::awaits_clock_reading().
+  /// away. See CardSession::awaits_clock_reading() and EmbeddedCard::get_min_poll_end_time().
   TimePoint get_min_poll_end_time() const {
-    return probed_cards_.empty() ? TimePoint::min() : probe_end_time_;
+    return std::max(
+        probed_cards_.empty() ? TimePoint::min() : probe_end_time_,
+        embedded_card_ != nullptr ? embedded_card_->get_min_poll_end_time() : TimePoint::min());
   }
+
+  /// Returns whether a peer event has arrived since the last call. Its duty cycle has read no
+  /// message, so the poll needs another: the events of a discovery can precede every poll.
+  bool consume_peer_event() { return std::exchange(has_peer_event_, false); }
 
   const FragmentTracker& get_fragment_tracker() const { return fragments_; }
   bool has_queued_packets() const { return !active_indexes_.empty() || !routed_batches_.empty(); }
@@ -236,6 +243,8 @@ class ClientCore final : public StateMachine,
 
   SilenceTimer silence_timer_;
   TimePoint last_tick_time_ = TimePoint::max();
+  PollingInterval polling_interval_;
+  bool has_peer_event_ = false;
   /// Of the last process_timeouts().
   TimePoint previous_poll_time_;
   /// The cards whose sessions await a reading of their clock, until `probe_end_time_`.

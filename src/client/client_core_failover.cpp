@@ -132,7 +132,11 @@ void ClientCore::process_tick(TimePoint now) {
       std::min(now - std::min(now, last_tick_time_), directory_.get_view().suspicion_timeout);
   last_tick_time_ = now;
   polling_time_ += elapsed;
-  directory_.process_tick(elapsed, is_steering_, now);
+  const std::int64_t tick_count =
+      polling_interval_.count_ticks(elapsed, directory_.get_view().suspicion_timeout);
+  for (std::int64_t index = 0; index < tick_count; ++index) {
+    directory_.process_tick(elapsed / tick_count, is_steering_, now);
+  }
   for (const std::size_t ingress_index : active_indexes_) {
     expire_queued_batches(ingresses_[ingress_index]);
   }

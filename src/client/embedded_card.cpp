@@ -8,6 +8,9 @@
 namespace flowring {
 namespace {
 
+/// Of `max_hold`. With shorter gaps, the polls read a repair's entries before any packet expires.
+constexpr int kRarePollDivisor = 64;
+
 MemberConfig complete_config(MemberConfig config, const ClusterView& view) {
   config.card_id = kFirstEmbeddedCardId;
   config.role = MemberRole::kInterfaceCard;
@@ -114,6 +117,9 @@ void EmbeddedCard::advance_clock(TimePoint now) {
   router_.omit_time(std::exchange(was_idle_, false)
                         ? gap
                         : std::max(gap - settings.suspicion_timeout, Duration::zero()));
+  if (gap > settings.max_hold / kRarePollDivisor) [[unlikely]] {
+    catch_up_end_time_ = now + std::min<Duration>(gap / 4, settings.suspicion_timeout);
+  }
   // A clock reading of a service card would be too old, or a key remainder too late.
   if (gap > settings.max_hold / 2) [[unlikely]] {
     ++long_gap_count_;

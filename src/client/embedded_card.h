@@ -45,6 +45,12 @@ class EmbeddedCard final : public IngressSession,
   /// Returns the view if a member or a setting has changed since the previous call.
   std::optional<ClusterView> take_changed_view();
   bool has_batches() const { return batch_count_ != 0; }
+  /// A duty cycle reads only a part of a repair's log entries, and the replies of all cards wait
+  /// for the rest. An application that polls rarely should then keep polling until the returned
+  /// time.
+  TimePoint get_min_poll_end_time() const {
+    return agent_->has_held_messages() ? catch_up_end_time_ : TimePoint::min();
+  }
   bool is_controller_address(const NodeAddress& address) const;
 
   /// Returns the cluster's id of the client's path, or nullopt while this card's log lacks it.
@@ -136,6 +142,7 @@ class EmbeddedCard final : public IngressSession,
   /// Long gaps between polls since the application last polled without one until `steady_time_`.
   int long_gap_count_ = 0;
   TimePoint steady_time_;
+  TimePoint catch_up_end_time_ = TimePoint::min();
 
   VerdictCounts verdict_counts_;
   std::uint64_t malformed_message_count_ = 0;

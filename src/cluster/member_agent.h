@@ -68,6 +68,9 @@ class MemberAgent {
   /// Returns whether the leader has left the last heartbeats unanswered.
   bool is_seeking_leader() const;
 
+  /// Returns whether a message waits for the log. The result is arbitrary once is_removed().
+  bool has_held_messages() const { return needs_slow_path_; }
+
   /// True once the cluster has removed this incarnation, confirmed it dead or refused its join.
   /// The agent then admits no message, and the process must exit.
   bool is_removed() const { return !removal_reason_.empty(); }

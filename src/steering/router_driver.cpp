@@ -66,11 +66,19 @@ bool RouterDriver::monitor_links(TimePoint now) {
   const TimePoint router_time = now - router_.get_omitted_time();
   const bool is_tick = silence_timer_.consume_tick(now, settings.suspicion_timeout);
   if (is_tick) {
-    const std::vector<NodeId> overdue_cards = router_.process_tick(router_time);
+    const bool is_embedded = is_embedded_card(agent_.get_config().card_id);
+    const Duration gap = now - std::min(now, tick_time_);
+    tick_time_ = router_.get_pending_count() != 0 ? now : TimePoint::max();
+    std::vector<NodeId> overdue_cards;
+    for (auto count = is_embedded ? polling_interval_.count_ticks(gap, settings.suspicion_timeout)
+                                  : 1;
+         count > 0; --count) {
+      overdue_cards = router_.process_tick(router_time);
+    }
     for (const NodeId service_card : overdue_cards) {
       agent_.report_overdue(service_card, now);
     }
-    if (agent_.is_seeking_leader() && is_embedded_card(agent_.get_config().card_id)) {
+    if (agent_.is_seeking_leader() && is_embedded) {
       std::erase_if(unreported_cards_,
                     [&](NodeId card) { return router_.probe_card(card, router_time); });
       unreported_cards_.insert(overdue_cards.begin(), overdue_cards.end());

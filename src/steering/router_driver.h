@@ -5,6 +5,7 @@
 #include "cluster/member_agent.h"
 #include "cluster/slow_link_monitor.h"
 #include "steering/packet_router.h"
+#include "steering/polling_interval.h"
 #include "wire/silence_timer.h"
 
 namespace flowring {
@@ -51,6 +52,9 @@ class RouterDriver {
   MemberAgent& agent_;
   PacketRouter& router_;
   SilenceTimer silence_timer_;
+  /// Of the last tick, if packets were pending then.
+  TimePoint tick_time_ = TimePoint::max();
+  PollingInterval polling_interval_;
   SlowLinkMonitor slow_link_monitor_{agent_.get_config().node_id};
   std::size_t reachable_service_card_count_ = 0;
   std::set<NodeId> unreported_cards_;

@@ -71,6 +71,17 @@ bool Clients::is_steering(std::size_t client_index) const {
   return processes_[client_index]->core.is_steering();
 }
 
+void Clients::poll_client(std::size_t client_index) {
+  auto& process = *processes_[client_index];
+  do {
+    process.run_single_cycle();
+  } while (process.core.consume_peer_event());
+  while (environment_.get_time() < process.core.get_min_poll_end_time()) {
+    environment_.run_for(1ms);
+    process.run_single_cycle();
+  }
+}
+
 bool Clients::is_connected() const {
   return std::all_of(processes_.begin(), processes_.end(), [](const auto& process) {
     return process->core.is_connected() && process->core.is_fully_connected() &&

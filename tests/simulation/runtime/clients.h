@@ -38,6 +38,8 @@ class Clients {
   std::deque<Flow>& get_flows() { return flows_; }
   Process& get_process(std::size_t client_index) const;
   bool is_steering(std::size_t client_index) const;
+  /// Runs the duty cycles of one Client::poll() in a paused client, which can advance time.
+  void poll_client(std::size_t client_index);
   /// Also requires that each embedded card steers.
   bool is_connected() const;
   std::size_t get_pending_count() const { return pending_count_; }

@@ -1,7 +1,6 @@
 // A card pauses while an application polls at a fixed interval.
 
 #include "simulation/scenarios/scenario.h"
-#include "support/known_issue.h"
 #include "transport/link.h"
 
 namespace flowring::simulation {
@@ -52,7 +51,7 @@ class PollingIntervalTest : public testing::Test {
     const auto poll_for = [&](Duration duration) {
       for (Duration elapsed{}; elapsed < duration; elapsed += polling_interval) {
         submit_packets(kData);
-        client_.run_single_cycle();
+        clients_.poll_client(0);
         environment_.run_for(polling_interval);
       }
     };
@@ -81,10 +80,12 @@ TEST_F(PollingIntervalTest, client_that_polls_every_50_ms_fails_over_a_paused_in
   EXPECT_EQ(count_failures_during_pause(kFirstInterfaceCardId, 50ms), 0);
 }
 
-// SilenceTimer counts one tick per poll, so the card is overdue only after about `max_hold`.
 TEST_F(PollingIntervalTest, client_that_polls_every_100_ms_fails_over_a_paused_interface_card) {
-  const std::ptrdiff_t failure_count = count_failures_during_pause(kFirstInterfaceCardId, 100ms);
-  EXPECT_KNOWN_ISSUE(EXPECT_EQ(failure_count, 0));
+  EXPECT_EQ(count_failures_during_pause(kFirstInterfaceCardId, 100ms), 0);
+}
+
+TEST_F(PollingIntervalTest, client_that_polls_every_200_ms_fails_over_a_paused_interface_card) {
+  EXPECT_EQ(count_failures_during_pause(kFirstInterfaceCardId, 200ms), 0);
 }
 
 class EmbeddedPollingIntervalTest : public PollingIntervalTest {
@@ -99,8 +100,7 @@ TEST_F(EmbeddedPollingIntervalTest, client_that_reads_all_control_messages_follo
 // The replies of healthy cards are held until the client has read the repair's log entries.
 TEST_F(EmbeddedPollingIntervalTest, client_that_polls_every_200_ms_follows_a_repair) {
   client_.control_byte_budget = kChannelByteBudget;
-  const std::ptrdiff_t failure_count = count_failures_during_pause(kFirstServiceCardId, 200ms);
-  EXPECT_KNOWN_ISSUE(EXPECT_EQ(failure_count, 0));
+  EXPECT_EQ(count_failures_during_pause(kFirstServiceCardId, 200ms), 0);
 }
 
 }  // namespace
