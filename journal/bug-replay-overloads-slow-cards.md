@@ -1,4 +1,4 @@
-# Partly open: `replay` overloads cards that lack CPU time
+# `replay` overloaded cards that lack CPU time
 
 **Found by** an independent test of `replay` with fragments. Whole datagrams show it too.
 
@@ -8,7 +8,7 @@
 
 **Fix.** The pause counts from the last verdict. **Test.** `scan_does_not_overload_a_card_that_needs_the_pause_for_its_queue`. **Cost.** Each pause is one round trip longer.
 
-**Still open.** A card that needs over 100 ms for those packets is busy for 200 ms in a row anyway, and the first case still ended as critical in two of three runs on a machine with three runnable
-threads for each CPU. `scan_does_not_overload_a_starved_card` is expected to fail. A window that follows the latency was not tried.
+**Second fix.** A card that needs over 100 ms for those packets was busy for 200 ms in a row anyway. So the active interval is 150 ms less the last pause's wait for its verdicts, between 10 and 100 ms, and the first is 10 ms.
+`scan_does_not_overload_a_starved_card` failed before. A card that needs about 190 ms for the packets in flight still refuses some, which the replay retries.
 
 **Without the fix.** `scan_does_not_overload_a_card_that_needs_the_pause_for_its_queue` fails.

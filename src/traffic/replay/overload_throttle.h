@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 
@@ -15,7 +16,10 @@ namespace flowring {
 /// and after every interval once it has been refused. See journal/capture-replay.md.
 class OverloadThrottle {
  public:
-  static constexpr Duration kActiveInterval = std::chrono::milliseconds(100);
+  /// An active interval and the wait for its last verdict take about kMaxBusyDuration at most.
+  static constexpr Duration kMinActiveInterval = std::chrono::milliseconds(10);
+  static constexpr Duration kMaxActiveInterval = std::chrono::milliseconds(100);
+  static constexpr Duration kMaxBusyDuration = std::chrono::milliseconds(150);
   /// From the last verdict. Spans a whole 20 ms window of every card.
   static constexpr Duration kPause = std::chrono::milliseconds(60);
   /// Cards refuse for 5 s after an overload. One that lasts this long has another cause.
@@ -27,14 +31,19 @@ class OverloadThrottle {
     if (now < end_time_) {
       return false;
     }
-    if (!is_paused_) {
+    if (is_paused_) {
+      const Duration drain_duration = end_time_ - kPause - start_time_;
+      active_interval_ =
+          std::clamp(kMaxBusyDuration - drain_duration, kMinActiveInterval, kMaxActiveInterval);
+    } else {
       overload_start_time_ =
           has_refusal_ ? std::optional(overload_start_time_.value_or(now)) : std::nullopt;
       retries_packets_ = now - overload_start_time_.value_or(now) < kMaxRetryDuration;
       was_refused_ |= has_refusal_;
     }
     is_paused_ = !is_paused_ && (was_refused_ || 2 * new_count_ > verdict_count_);
-    end_time_ = now + (is_paused_ ? kPause : kActiveInterval);
+    start_time_ = now;
+    end_time_ = now + (is_paused_ ? kPause : active_interval_);
     has_refusal_ = false;
     new_count_ = verdict_count_ = 0;
     return !is_paused_;
@@ -57,12 +66,15 @@ class OverloadThrottle {
 
  private:
   TimePoint now_;
-  /// Of the current interval or pause, as are the next three.
+  /// Of the current interval or pause, as are the next four.
+  TimePoint start_time_;
   TimePoint end_time_ = TimePoint::min();
   std::uint64_t verdict_count_ = 0;
   std::uint64_t new_count_ = 0;
   bool has_refusal_ = false;
   bool is_paused_ = false;
+  /// It is short until a pause has measured the cards.
+  Duration active_interval_ = kMinActiveInterval;
   bool was_refused_ = false;
   bool retries_packets_ = true;
   /// Since when every active interval has had a refusal.

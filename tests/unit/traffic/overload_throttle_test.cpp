@@ -3,7 +3,6 @@
 #include <gtest/gtest.h>
 
 #include "service/admission/backlog_monitor.h"
-#include "support/known_issue.h"
 
 namespace flowring {
 namespace {
@@ -52,8 +51,7 @@ TEST_F(OverloadThrottleTest, scan_does_not_overload_a_card_that_needs_the_pause_
 
 TEST_F(OverloadThrottleTest, scan_does_not_overload_a_starved_card) {
   drain_duration_ = 150ms;
-  const bool is_overloaded = is_overloaded_during(10s, make_verdict(Action::kAccept, Reason::kNew));
-  EXPECT_KNOWN_ISSUE(EXPECT_FALSE(is_overloaded));
+  EXPECT_FALSE(is_overloaded_during(10s, make_verdict(Action::kAccept, Reason::kNew)));
 }
 
 TEST_F(OverloadThrottleTest, saved_packets_run_at_full_speed_until_a_refusal) {
