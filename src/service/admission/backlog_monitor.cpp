@@ -28,6 +28,9 @@ constexpr std::uint64_t kRefuseAllFactor = 4;
 /// slow host, which congests the streams too, gets no connection of ordinary traffic refused.
 constexpr double kMinCreationShare = 1.0 / 32;
 constexpr double kCreationsPerConfirmation = 2;
+/// A slow host is failed over within this time. A congestion that lasts longer halves that minimum,
+/// because the link is then too narrow for it.
+constexpr Duration kLastingCongestionDuration = std::chrono::seconds(3);
 constexpr Duration kRecentDuration = std::chrono::seconds(10);
 /// Applies to each window with a congested network.
 constexpr double kCreationShareFactor = 0.7;
@@ -82,14 +85,19 @@ void BacklogMonitor::update_creation_share(const Window& window, TimePoint now) 
   recent_confirmation_count_ =
       recent_confirmation_count_ * decay + static_cast<double>(window.confirmation_count);
 
-  congestion_time_ = window.has_congested_network ? now : congestion_time_;
+  if (window.has_congested_network &&
+      std::exchange(congestion_time_, now) < now - kLastingCongestionDuration) {
+    congestion_start_time_ = now;
+  }
   if (now < congestion_time_ + kRecoveryDuration &&
       (window.has_standing_stream || window.max_delay > kMaxRecoveredDelay)) {
     creation_credit_ = is_creation_limited() ? creation_credit_ : get_max_creation_credit();
     const double min_share = kMinCreationShare + kCreationsPerConfirmation *
                                                      recent_confirmation_count_ /
                                                      std::max(recent_request_count_, 1.0);
-    creation_share_ = std::max(creation_share_ * kCreationShareFactor, min_share);
+    const bool is_lasting = congestion_time_ >= congestion_start_time_ + kLastingCongestionDuration;
+    creation_share_ =
+        std::max(creation_share_ * kCreationShareFactor, min_share / (is_lasting ? 2 : 1));
   } else if (is_creation_limited()) {
     const Duration elapsed = now - window_end_time_ + kWindowDuration;
     creation_share_ *=

@@ -140,7 +140,9 @@ class BacklogMonitor {
   /// The traffic of the last seconds.
   double recent_request_count_ = 0;
   double recent_confirmation_count_ = 0;
+  /// The last and the first window of the latest congestion that creations have caused.
   TimePoint congestion_time_ = TimePoint::min();
+  TimePoint congestion_start_time_ = TimePoint::min();
   /// The network was congested, and heavy addresses have been refused ever since.
   bool has_network_flood_ = false;
 };

@@ -2,7 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include "support/known_issue.h"
 
 namespace flowring {
 namespace {
@@ -96,7 +95,7 @@ TEST_F(BacklogMonitorTest, lasting_congestion_limits_a_scan_to_the_capacity_of_t
     }
   }
   ASSERT_TRUE(monitor_.is_creation_limited());
-  EXPECT_KNOWN_ISSUE(EXPECT_LE(admitted_count, 4000));
+  EXPECT_LE(admitted_count, 4000);
 }
 
 TEST_F(BacklogMonitorTest, queue_of_copies_limits_no_new_connection) {
