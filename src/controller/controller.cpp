@@ -13,6 +13,7 @@
 #include "controller/admin/policy_rollout.h"
 #include "controller/admin/status_poller.h"
 #include "controller/failure/failure_detector.h"
+#include "controller/failure/message_forwarding.h"
 #include "controller/log/cluster_start.h"
 #include "controller/log/device_path_requests.h"
 #include "controller/log/election.h"
@@ -76,6 +77,9 @@ class Controller::Implementation {
                                                        now);
         };
     for (const InboundMessage& segment : messages) {
+      if (forward_message(segment, state_, sink_)) {
+        continue;
+      }
       if (auto message = channel_.receive_segment(segment, handle_foreign_message)) {
         handle_control_message(segment.sender, *message, now);
       }

@@ -231,14 +231,29 @@ class ServiceCard::Implementation final : public MemberAgent::Listener {
       case MessageType::kRemainders:
         return executor_.handle_remainders(message.bytes, now);
       case MessageType::kSessionFences:
-        for (const SessionFence& fence : read_fences(message.bytes)) {
-          if (peers_.add_session_fence(fence, now) && fenced_cards_.add_fence(fence)) {
-            executor_.redirect_held_requests(fence.interface_card);
-          }
-        }
+        add_fences(read_fences(message.bytes), now);
         return true;
+      case MessageType::kForwarded:
+        if (const auto inner = merge_detour_.read_message(message, now)) {
+          add_fences(inner->fences, now);
+          return inner->peer == nullptr ||
+                 handle_stream_message(*inner->peer, inner->header, inner->items, now);
+        }
+        return false;
       default:
         return handle_peer_message(message, now);
+    }
+  }
+
+  void add_fences(std::span<const SessionFence> fences, TimePoint now) {
+    for (const SessionFence& fence : fences) {
+      if (!peers_.add_session_fence(fence, now)) {
+        continue;
+      }
+      merge_detour_.add_fence(fence, now);
+      if (fenced_cards_.add_fence(fence)) {
+        executor_.redirect_held_requests(fence.interface_card);
+      }
     }
   }
 
@@ -261,25 +276,25 @@ class ServiceCard::Implementation final : public MemberAgent::Listener {
         }
         return !reader.is_truncated();
       case MessageType::kStreamData:
-        return handle_stream_message(peer, reader, now);
+        if (const auto* header = reader.read_value<StreamHeader>()) {
+          return handle_stream_message(peer, *header, reader.get_remaining_bytes(), now);
+        }
+        return false;
       default:
         return limiter_.handle_message(message, now);
     }
   }
 
-  bool handle_stream_message(ServicePeer& peer, ByteReader reader, TimePoint now) {
-    const auto* header = reader.read_value<StreamHeader>();
-    if (header == nullptr) {
-      return false;
-    }
-    const ByteSpan items = peer.select_new_items(*header, reader.get_remaining_bytes());
+  bool handle_stream_message(ServicePeer& peer, const StreamHeader& header, ByteSpan all_items,
+                             TimePoint now) {
+    const ByteSpan items = peer.select_new_items(header, all_items);
     if (!stream_receiver_.apply_items(peer, items, now)) {
       return false;
     }
     if (!peer.has_create_credit()) {
       executor_.schedule_retry();
     }
-    peers_.handle_stream_header(peer, *header, items, now);
+    peers_.handle_stream_header(peer, header, items, now);
     // A suspected card gets no further writes, so refusals would not shorten its queue.
     if (peer.backlog.has_standing_queue() && state_.is_reachable(peer.node_id) &&
         peers_.find_queueing_delay(peer.node_id)) [[unlikely]] {
@@ -316,6 +331,7 @@ class ServiceCard::Implementation final : public MemberAgent::Listener {
         replica_validator_, interim_reporter_);
     const TimePoint output_deadline = std::min(
         {flush_output(now), inspection_server_.serve_readers(now), limiter_.process_timeouts(now)});
+    merge_detour_.send_output(now);
     return loopback_.has_messages()
                ? now
                : std::min({protocol_deadline, background_deadline, output_deadline});
@@ -362,7 +378,8 @@ class ServiceCard::Implementation final : public MemberAgent::Listener {
   ActivePolicy policy_;
   Limiter limiter_;
   PeerTable peers_{loopback_, agent_};
-  PeerMonitor peer_monitor_{agent_, peers_};
+  MergeDetour merge_detour_{loopback_, state_, peers_};
+  PeerMonitor peer_monitor_{agent_, peers_, merge_detour_};
   Replicator replicator_{store_, peers_, policy_.get_rules()};
   ConnectionEvents connection_events_{store_, replicator_, policy_.get_rules()};
   FlowLog flow_log_;

@@ -46,6 +46,7 @@ enum class MessageType : std::uint8_t {
   kLeaseRequest = 48,
   kLeaseGrant = 49,
   kStreamData = 50,
+  kForwarded = 51,  ///< Through a controller (wire/forwarded_message.h).
 
   // Between service cards (service/limits/limit_messages.h).
   kLimitAlerts = 56,

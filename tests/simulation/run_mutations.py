@@ -296,6 +296,8 @@ MUTATIONS = {
         "cluster/extended_lease.h", "settings.max_hold / 4", "settings.max_stall"),
     "overload_guard": Edit(
         "controller/failure/slow_part.cpp", "backlogs.is_overloaded() ||", "false ||"),
+    "merge_detour": Edit(
+        "service/replication/peer_monitor.cpp", "detour_.repeat_items(peer, now);", ""),
     "links_after_a_cut": Edit(
         "controller/failure/report_verifier.cpp", "timeouts_.get_recovery_timeout()", "Duration{}"),
     "backlogs_after_a_cut": Edit(

@@ -104,10 +104,13 @@ void CopyRequester::request_entries(const Partition& partition) {
   const Assignment& assignment = state_.get_assignment(partition.get_id());
   const auto send_request = [&](ItemType type, const Copy& source) {
     if (!state_.is_confirmed_dead(source.holder)) {
+      ServicePeer& peer = peers_.find_or_add_peer(source.holder);
       peers_.send_item(
-          peers_.find_or_add_peer(source.holder),
-          make_item_header(type, partition.get_id(), partition.get_term(),
-                           partition.get_copy().created_version, source.created_version));
+          peer, make_item_header(type, partition.get_id(), partition.get_term(),
+                                 partition.get_copy().created_version, source.created_version));
+      if (type == ItemType::kMergeRequest) {
+        peer.record_merge_item();
+      }
     }
   };
   if (partition.get_role() != PartitionRole::kOwner) {

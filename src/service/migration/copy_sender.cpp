@@ -120,6 +120,7 @@ std::uint32_t CopySender::send_retired_copy(CopyRequest& request, const Partitio
                      make_item_header(ItemType::kMergeEnd, item.partition, copy.covers_from,
                                       item.copy_version, copy.created_version));
   }
+  peers_.find_or_add_peer(request.requester).record_merge_item();
   return entry_count;
 }
 

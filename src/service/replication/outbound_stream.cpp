@@ -23,6 +23,15 @@ void OutboundStream::restart_open_chunk() {
   end_ = tail_ + open_chunk_.bytes->size();
 }
 
+OutboundStream::Part OutboundStream::get_first_unacknowledged_part() const {
+  if (full_chunk_count_ == 0) {
+    return {
+        {open_chunk_.bytes->data(), get_open_size()}, open_chunk_.byte_offset, appended_number_};
+  }
+  const Chunk& chunk = full_chunks_.front();
+  return {{chunk.bytes->data(), chunk.size}, chunk.byte_offset, chunk.last_write_number};
+}
+
 void OutboundStream::acknowledge_items(WriteNumber write_number) {
   acknowledged_number_ = std::min(write_number, appended_number_);
   sent_number_ = std::max(sent_number_, acknowledged_number_);

@@ -52,6 +52,15 @@ class OutboundStream {
     send_chunk(open_chunk_, send);
   }
 
+  /// The items of one message.
+  struct Part {
+    ByteSpan items;
+    std::uint64_t byte_offset = 0;
+    WriteNumber last_write_number = 0;
+  };
+  /// The result may start with acknowledged items. Requires that the stream is not drained.
+  Part get_first_unacknowledged_part() const;
+
   /// Requires that `write_number` is unacknowledged.
   void acknowledge_items(WriteNumber write_number);
   /// Makes send_items() repeat the unacknowledged items, and possibly earlier ones.

@@ -9,6 +9,7 @@
 
 #include "conntrack/record.h"
 #include "conntrack/result_log.h"
+#include "wire/forwarded_message.h"
 #include "wire/message.h"
 
 // Messages between two service cards.
@@ -50,6 +51,14 @@ struct StreamHeader {
   /// Acknowledges the opposite stream.
   WriteNumber acknowledged_write_number = 0;
   CreateCredit credit;
+};
+
+/// kForwarded: a StreamHeader without the credit, followed by any number of items.
+struct ForwardedStreamHeader {
+  ForwardedHeader forwarded;
+  std::uint64_t byte_offset = 0;
+  WriteNumber last_write_number = 0;
+  WriteNumber acknowledged_write_number = 0;
 };
 
 enum class ItemType : std::uint8_t {

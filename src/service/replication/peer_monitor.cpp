@@ -39,6 +39,9 @@ void PeerMonitor::record_silent_tick(ServicePeer& peer, TimePoint now) {
   peer.liveness.record_silent_tick();
   if (!peer.stream.is_drained()) {
     peer.stream_liveness.record_silent_tick();
+    if (peer.stream_liveness.get_silent_tick_count() % (SilenceTimer::kTicksPerTimeout / 2) == 0) {
+      detour_.repeat_items(peer, now);
+    }
   }
   const Duration stream_silence = peer.stream_liveness.get_silent_tick_count() *
                                   settings.suspicion_timeout / SilenceTimer::kTicksPerTimeout;

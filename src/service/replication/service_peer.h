@@ -46,6 +46,11 @@ struct alignas(64) ServicePeer {
   HeldLease held_lease;
   /// When a request last had to renew `held_lease`.
   TimePoint lease_use_time = TimePoint::min();
+  /// Of the last item that requests or answers a merge.
+  WriteNumber merge_write_number = 0;
+
+  /// Call after appending such an item.
+  void record_merge_item() { merge_write_number = stream.get_appended_number(); }
 
   /// Returns the part of a message's `items` that continues the received stream.
   ByteSpan select_new_items(const StreamHeader& header, ByteSpan items) const {

@@ -78,6 +78,41 @@ TEST_F(PathFaultTest, cut_under_light_traffic_fails_no_saved_packet) {
   EXPECT_TRUE(has_no_failure);
 }
 
+/// See journal/bug-cut-that-spares-the-leader.md.
+class SparedLeaderTest : public PathFaultTest {
+ protected:
+  /// Under light traffic, cuts the host of card 3 from all others but the leader's, for 3 s.
+  const std::string& cut_host_from_its_peers() {
+    Cluster& cluster = start_cluster(6, 1, 6);
+    loaded_->set_packet_rate(30);
+    const Host* cut_host = &cluster.get_member(3).host;
+    const Host* leader_host = &cluster.get_process(cluster.get_state().get_leader()).host;
+    cluster.network.add_cut([=](const Process& sender, const Process& receiver, Channel) {
+      const std::set<const Host*> hosts{&sender.host, &receiver.host};
+      return hosts.size() == 2 && hosts.contains(cut_host) && !hosts.contains(leader_host);
+    });
+    environment_.run_for(3s);
+    return cluster.get_member(3).address.host;
+  }
+};
+
+TEST_F(SparedLeaderTest, cut_that_spares_the_leader_fails_no_saved_packet_of_other_hosts) {
+  EXPECT_TRUE(holds_for_seeds(
+      12, [&] { return take_report(cut_host_from_its_peers()).failed_saved_packet_count == 0; }));
+}
+
+TEST_F(SparedLeaderTest, cut_that_spares_the_leader_suspects_no_service_card_of_another_host) {
+  const bool spares_other_hosts = holds_for_seeds(12, [&] {
+    const std::string& host = cut_host_from_its_peers();
+    take_report(host);
+    return std::ranges::all_of(get_suspected_ids(), [&](CardId card_id) {
+      return card_id >= kFirstInterfaceCardId ||
+             loaded_->cluster.get_member(card_id).address.host == host;
+    });
+  });
+  EXPECT_KNOWN_ISSUE(EXPECT_TRUE(spares_other_hosts));
+}
+
 class StalledCutTest : public PathFaultTest {
  protected:
   /// Cuts the only two hosts with service cards, and pauses cards of the side that serves. Returns
@@ -139,7 +174,14 @@ TEST_F(StalledCutTest, crash_during_the_failover_of_a_cut_causes_no_lasting_outa
     start_failover_of_cut(300).crash_process(/*is_observed=*/true);
     return measure_after(8s).failed_saved_packet_count == 0;
   });
-  EXPECT_KNOWN_ISSUE(EXPECT_TRUE(has_no_failure));
+  EXPECT_TRUE(has_no_failure);
+}
+
+TEST_F(StalledCutTest, merge_across_a_cut_ends_within_a_second) {
+  EXPECT_TRUE(holds_for_seeds(4, [&] {
+    start_failover_of_cut(300).crash_process(/*is_observed=*/true);
+    return measure_after(1s).failed_saved_packet_count == 0;
+  }));
 }
 
 /// Card 3 is on the host of the only interface card, and card 1 on the leader's.
