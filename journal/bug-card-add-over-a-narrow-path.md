@@ -12,4 +12,6 @@
 - Planned copies pause for the link's queueing delay once that exceeds 30 ms, down to a sixteenth of the minimum rate. Healthy cards were still failed over in 2 of 3 runs, against 3 of 3 without it.
 - The sender of a planned backfill pauses in that way, alone or with the previous change: 6 of 6 runs. The rule for a low rate usually acted first.
 
+In the simulator, [a window for copies](replica-window.md) did not help either.
+
 **Test.** `addition_behind_a_narrow_path_fails_over_no_card` is expected to fail. The simulated path shows the pacer no queueing delay, like a policer.

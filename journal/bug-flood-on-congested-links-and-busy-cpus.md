@@ -6,6 +6,6 @@
 
 **Likely cause,** not traced. `StreamBacklog` needs a queue that stands at each acknowledgement for 50 ms, and a stall hides that. Until it reacts, a write waits behind the flood's creations, in addition to the stalls of each process on its way.
 
-**No fix was tried.**
+**Failed attempt.** [A window per replica](replica-window.md), which needs no detection, still failed 1 or 2 packets in most seeds, and refused connections on a healthy cluster.
 
 **Test.** `flood_on_congested_links_and_busy_cpus_fails_no_saved_packet` is expected to fail.

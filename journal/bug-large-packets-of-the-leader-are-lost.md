@@ -13,4 +13,4 @@
 **Tests.** `test_failover_ends_although_the_leaders_large_packets_are_lost`, `delivers_once_and_in_order_if_large_frames_are_lost_too` and `sends_small_frames_only_while_large_ones_are_lost`.
 
 **Still open.** An independent test of this fix dropped the large TCP segments too. With etcd, the repair's transaction never arrives, the leader stays, and a second card's pause then times out 44% of the saved packets.
-It passed with `net.ipv4.tcp_mtu_probing=1`. `test_repair_ends_although_large_packets_to_etcd_are_lost` is expected to fail, and passes if only UDP is dropped. No fix was tried: etcd's own peer connections have the same problem.
+It passed with `net.ipv4.tcp_mtu_probing=1`. `test_repair_ends_although_large_packets_to_etcd_are_lost` is expected to fail, and passes if only UDP is dropped. Setting `TCP_MAXSEG` to 1,100 on the controller's connections did not make it pass. The probable reason is that etcd's own peer connections have the same problem.

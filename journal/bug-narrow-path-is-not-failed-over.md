@@ -10,6 +10,8 @@
 
 **Still open.** With service cards on only two hosts, a narrow path looks like an overloaded network, because no other path keeps up. Up to 52,000 packets then timed out in 5 s. `narrow_path_between_the_only_service_hosts_fails_no_saved_packet` is expected to fail.
 
+[A window per replica](replica-window.md) passed that test, but only in place of the limit on a flood's creations, and with settings that cost more elsewhere.
+
 **Also open.** [`card add` behind a narrow path](bug-card-add-over-a-narrow-path.md) can trigger this rule.
 
 **Failed attempt.** The guards of a slow card against overload and CPU shortage delayed real failovers by seconds, or for good: the path's other end has backlogs too.

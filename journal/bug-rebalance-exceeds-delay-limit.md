@@ -14,4 +14,4 @@ The simulator has no such noise. At 70% of the peak rate:
 
 **Cause.** Not traced. Copies and log entries share the links with packets, and `NetworkCopyPacer` has a minimum rate. The simulator scales neither that rate nor the log's bytes, so it overstates both.
 
-**Test.** `removal_on_loaded_links_delays_saved_packets_by_at_most_50_ms` is expected to fail. No fix was tried.
+**Test.** `removal_on_loaded_links_delays_saved_packets_by_at_most_50_ms` is expected to fail. [A window for copies](replica-window.md) did not shorten the delay.

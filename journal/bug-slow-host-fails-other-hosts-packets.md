@@ -18,3 +18,6 @@
 **Fix of the third row.** In an overload that has gathered at one host, the other cards still have short backlogs. So the overload has ended once no card outside the slow part has had any for six times `slow_delay_ms`. The capped host goes within 500 ms in 10 of 10 seeds. It was not repeated on real hosts.
 
 **The second row stays open by design.** Failing over both cards would break the promise that at most one slow part is out, which keeps an overload from cascading. Two slow cards are two failures. An attempt without that rule still failed over only one card within 3 s, and 64,651 saved packets failed.
+
+That was because the second card holds the only complete copy of the partitions that the two shared. Without that guard too, both went, and 3 to 52 packets failed in place of 66,000 to 70,000, in three seeds.
+It was not kept: packets still fail, and those partitions then have no complete copy on any unsuspected card.

@@ -53,7 +53,7 @@ One host with 3 service cards on one CPU and 2 interface cards was offered twice
 So that card really is slow, but its failover only moves the overload to the other one.
 
 A guard that remembered the overload for one second still had a failover in 3 of 3 runs. Now an interface card is spared until the queue that it shared with the others has ended. The cost:
-one that becomes slow during such an overload stays, and `status` names it. The collapse itself [has since been fixed](interface-card-overload.md).
+one that becomes slow during such an overload stays, and `status` names it. The collapse itself [has since been fixed](interface-card-overload.md). Three runs then passed without the guard too, but it stays: a card on a busier CPU is behind for the same reason.
 
 A card must also be below 70% of what its failover leaves per card, which is 35% of the healthy rate with two cards and 64% with twelve.
 
