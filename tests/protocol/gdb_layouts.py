@@ -51,6 +51,7 @@ SELECTIONS = {
         "service/replication/peer_messages.h": ".*",
         "wire/client_messages.cpp": ".*",
         "wire/client_messages.h": "(?!ClusterView).*",
+        "wire/forwarded_message.h": ".*",
         "wire/message.h": "MessageType",
         "wire/request_messages.h": ".*",
         "wire/request_runs.h": "RequestRun",
