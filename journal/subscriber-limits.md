@@ -36,7 +36,7 @@ Only the last was built. The figures of the others are estimates for 48 cards an
 
 Each first packet appends 8 bytes to one of 256 shards, and increments a counter that a few subscribers share. When that reaches the card's share of the limit, the card reads the shard once, and keeps the subscriber's flows in a list.
 If the total reaches the limit, some card has reached its share. A count looks up each listed flow, as Linux does. The index may hold any stale or foreign entry without harm, so closes, expiry, moves and loads need no hook.
-A scan appends the live records again, once for each half record limit of new connections, and the log then drops what precedes it.
+A scan appends the live records again, without evaluating the policy, once for each half record limit of new connections, and the log then drops what precedes it.
 
 The price is the lookups: ten a second for each connection of a subscriber that sits at its limit.
 
@@ -61,19 +61,66 @@ Each card also applies the whole limit to its own packets, which needs no messag
 
 | Limit | At 100 a second | 2,000 | 50,000 |
 |---|---|---|---|
-| 10 | 11 | 19 | 135 |
-| 100 | 100 | 103 | 229 |
-| 500 | 501 | 511 | 631 |
-| 2,000 | 2,000 | 2,036 | 2,344 |
+| 10 | 10 | 14 | 164 |
+| 100 | 100 | 107 | 217 |
+| 500 | 500 | 509 | 606 |
+| 2,000 | 2,000 | 2,021 | 2,343 |
 
 Packets accepted in about 11 s, and in brackets by a single bucket:
 
 | Rate, burst | Offered 0.9 times, evenly | 1.3 times | Twice | 3,000 a second |
 |---|---|---|---|---|
-| 100, 300 | 990 (990) | 1,430 (1,370) | 1,405 (1,414) | 1,397 (1,402) |
-| 100, 5 | 990 (990) | 1,073 (1,070) | 1,065 (1,089) | 1,109 (1,105) |
-| 500, 5 | 4,950 (4,950) | 5,148 (5,320) | 5,496 (5,590) | 5,504 (5,524) |
+| 100, 300 | 990 (990) | 1,430 (1,396) | 1,350 (1,388) | 1,402 (1,407) |
+| 100, 5 | 990 (990) | 1,101 (1,083) | 1,056 (1,104) | 1,099 (1,098) |
+| 500, 5 | 4,950 (4,950) | 5,183 (5,392) | 5,447 (5,535) | 5,473 (5,511) |
 
-Through 24 runs with a crash, pause, cut, addition, removal or load on 3 to 6 cards, a limit of 500 at 300 a second reached at most 504.
+Through 24 runs with a crash, pause, cut, addition, removal or load on 3 to 6 cards, a limit of 500 at 300 a second reached at most 504. The suspicion timeout was 50 ms.
+A silent card's connections are not counted from 250 ms after its last report, so with a much longer timeout a subscriber can gain that card's share.
 
-A wrong guess: a rate of 10 a minute was expected to stay within one packet for each card. Three of 24 seeds exceeded that, because a card tracks a subscriber only from its third packet. Tracking from the first would track everyone, so the stated bound is two.
+A wrong guess: a rate of 10 a minute was expected to stay within one packet for each card. Three of 24 seeds exceeded that, because a card tracked a subscriber only from its third packet. Tracking from the first would track
+everyone. A card now does so only while its table is less than a quarter full, which took that test from 35 accepted packets to 24, as in a single bucket.
+
+## Against the kernel
+
+The same paced packets went through Linux and through 8 service cards, both under the operator's unchanged file, on a loaded machine. `test_subscriber_limits.py` repeats this with a small policy.
+
+| Traffic | Limit | Offered | Linux accepted | Flowring |
+|---|---|---|---|---|
+| SYNs of an IPv4 address, 90 a second | Count 2,000 | 2,339 | 2,000 | 2,001 |
+| The same from a /64 | Count 2,000 | 2,339 | 2,000 | 2,000 |
+| UDP flows, 150 a second | 100, burst 300 | 1,464 | 1,298 | 1,295 |
+| UDP flows of a /64, 1,000 a second | The same | 10,007 | 1,299 | 1,293 |
+| One unreplied flow, 500 packets a second | The same | 5,078 | 1,299 | 1,234 |
+| SYNs to a server, 600 a second | 200, burst 5 | 5,931 | 2,004 | 1,941 |
+| The same, evenly at 100 a second | The same | 1,000 | 1,000 | 1,000 |
+| Pings of 200 hosts, 400 a second | Plain 100 | 3,940 | 1,004 | 997 |
+
+## Cost
+
+`service_card_benchmark --profile first-packets --connections 0 --packet-rate 6e6 --duration 0.76 --interval 0.25 --policy FILE` times the owner and the replica. The machine was shared and saturated.
+The operator's file had matches of addresses in place of its map of devices. Each first packet reaches one count and one rate. These are the last two intervals of three alternating runs, in ns per packet:
+
+| Policy and version | Runs | The default policy beside it |
+|---|---|---|
+| The file without its limits | 345, 351; 331, 350; 387, 373 | 336, 354; 330, 345; 338, 349 |
+| First version | 541, 581; 547, 562; 506, 534 | 338, 329; 343, 356; 341, 367 |
+| Counters and cells in huge pages, entries staged in a batch, multiplications in place of AES, and no policy in the rebuild | 467, 492; 478, 480; 496, 493 | 323, 351; 352, 370; 370, 469 |
+| Cells of 8 bytes in place of 12, so that none spans two lines | 425, 452; 455, 463; 468, 489 | 336, 354; 330, 345; 338, 349 |
+
+The four changes of the third row were not timed singly. In the profile, the prefetches' page walks and the shards' ends were each about a fifth of the miss loop before, and 8% together after.
+
+**The aim of 15% is missed: the limits cost about 110 ns, which is a third here, and 17% with devices (below).** Under callgrind they are 550 instructions, with no dominant part: 160 in the policy's steps, 90 to collect and hash the two keys, and the rest in the checks, the index and the cell.
+At full size a write takes about 1 µs, most of it in cache misses, which would make the share about 11%. That is an extrapolation. A full table also adds one record of the rebuild for each first packet, which this benchmark has only in part.
+
+The unchanged file needs `--devices`, which makes every first packet dearer. Three alternating runs then gave:
+
+| Profile | Without its limits and logs | The whole file |
+|---|---|---|
+| `first-packets` | 916, 918; 875, 846; 876, 873 | 1,006, 976; 979, 1,097; 1,100, 1,059: 17% more in the mean |
+| `mobile`, second interval | 72, 69, 68 | 66, 67, 70 |
+
+A policy without limits gains three predictable branches for each first packet, and two idle tasks for each duty cycle. Together with other changes of the same day, the default policy's first packet rose by 45 of 2,700 instructions. The steady path is unchanged.
+
+With all IPv4 subscribers of the `mobile` profile over a count, the time per packet rose from 44–47 ns to 72–83. That is roughly 70 ns for each lookup, so the task's 30% of a core covers about 400,000 connections.
+
+With 8.8 M connections, most of another subscriber each, the process had 110 MB more than under the default policy: 12.5 bytes for each connection.

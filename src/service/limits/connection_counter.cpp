@@ -108,6 +108,7 @@ void ConnectionCounter::handle_poll(NodeId aggregator, const LimitPoll& poll,
     outbox_.add_item(aggregator, LimitReport{poll.subscriber, poll.limit, poll.round});
     return;
   }
+  skipped_poll_count_ += subscriber->poll.aggregator != kNoNode ? 1 : 0;
   subscriber->poll = {aggregator, poll.round, poll.ring_version};
   queue_subscriber(*subscriber);
 }
@@ -186,10 +187,11 @@ void ConnectionCounter::start_count(Subscriber& subscriber) {
     std::sort(middle, references.end());
     std::inplace_merge(references.begin(), middle, references.end());
     // Of two references to a flow, this keeps the one without kVerifiedFlag.
-    const auto duplicates = std::ranges::unique(
-        references, {}, [](FlowReference reference) { return reference & kFlowReferenceMask; });
-    listed_count_ -= duplicates.size();
-    references.erase(duplicates.begin(), duplicates.end());
+    const auto end = std::unique(references.begin(), references.end(), [](auto left, auto right) {
+      return ((left ^ right) & kFlowReferenceMask) == 0;
+    });
+    listed_count_ -= references.end() - end;
+    references.erase(end, references.end());
   }
   count_ = {.poll = std::exchange(subscriber.poll, {}),
             .is_verification_valid = std::exchange(subscriber.policy_version,

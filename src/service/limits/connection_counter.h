@@ -100,7 +100,7 @@ class ConnectionCounter final : public BackgroundTask {
   std::size_t get_reference_count() const { return index_.get_entry_count() + listed_count_; }
   std::size_t get_tracked_count() const { return subscribers_.get_count(); }
   std::uint64_t get_overflow_count() const {
-    return subscribers_.get_overflow_count() + unindexed_count_;
+    return subscribers_.get_overflow_count() + unindexed_count_ + skipped_poll_count_;
   }
 
  private:
@@ -191,6 +191,8 @@ class ConnectionCounter final : public BackgroundTask {
   std::size_t listed_count_ = 0;
   std::uint64_t appended_count_ = 0;
   std::uint64_t unindexed_count_ = 0;
+  /// Polls that a later one has replaced, because the counts take too long.
+  std::uint64_t skipped_poll_count_ = 0;
   std::deque<Subscriber*> queue_;
   std::optional<Count> count_;
   std::uint32_t min_open_timeout_ms_ = 0;
