@@ -130,11 +130,13 @@ TEST_F(FlowLogTest, end_record_and_its_write_share_a_message) {
                 ItemType::kFlowLog);
     }
   };
-  std::vector<Flow*> flows(600);
+  std::vector<Flow*> flows(1500);
   std::ranges::generate(flows, [&] { return &add_flow_to_partition(); });
   for (const Packet& packet : {kSyn, kDelete}) {
     for (Flow* flow : flows) {
-      simulation_.clients.submit_packet(*flow, packet, kFirstIngress);
+      // Other writes vary the offset at which a message is full.
+      const bool is_reply = packet.kind == kDelete.kind && environment_.random.draw_boolean(0.2);
+      simulation_.clients.submit_packet(*flow, is_reply ? kSynAck : packet, kFirstIngress);
     }
     simulation_.wait_for_results();
   }
