@@ -47,3 +47,27 @@ The wrong assumption was that only a backfill moves existing entries. Sending ev
 burst of the whole buffer. Now such an entry takes the records of its own flow along. Those seeds and 1,800 further runs pass.
 
 A cluster test once found 2,001 records for 2,000 connections. It was no duplicate, but an interim record: those are spread over the interval, so a short connection can get one.
+
+The test that a record and its write share a message at first passed without that rule: with items of one size, every full message happened to end before a record.
+
+## Cost
+
+All figures are from a shared 32-core AMD EPYC with a load average above 100, so the rates are lower bounds.
+
+| Without an exporter: instructions of the service cards (callgrind, `bench/service_card`) | Before | After |
+|---|---|---|
+| `mobile` | 1,095.7 M | 1,097.2 M (+0.14%) |
+| `short-tcp` | 1,902.7 M | 1,904.5 M (+0.09%) |
+
+Both runs have the same number of writes as before, and no item has changed.
+
+| `bench/flow_log.py`: one process writes a backlog of 3 M records, three runs | M records/s | Exporter's CPU per record |
+|---|---|---|
+| IPFIX over TCP | 3.2, 4.2, 4.8 | 205 to 228 ns |
+| JSON to a synchronized file | 1.1, 1.2, 1.3 | 583 to 627 ns |
+| Syslog over TCP | 0.7 each | 910 to 1,085 ns |
+
+Reading and deleting a record took the cards 160 to 350 ns. A backlog has long logs, so this is the best case.
+
+Under live `short-tcp` traffic on four cards, alternating runs saved 0.65, 1.05 and 1.07 M connections a second without an exporter, and 0.87, 1.07 and 0.94 M with IPFIX over TCP.
+None of 24 M records was lost. The machine's load hides the difference, and it could not open 2 M connections a second, so that sustained rate is not measured.
