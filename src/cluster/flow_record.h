@@ -101,6 +101,10 @@ inline bool are_valid_flow_records(ByteSpan bytes) {
         record.end_reason > EndReason::kReplaced) {
       return false;
     }
+    if (record.event == FlowEvent::kLog && (record.get_packet().devices.input.name.back() != 0 ||
+                                            record.get_packet().devices.output.name.back() != 0)) {
+      return false;
+    }
     bytes = bytes.subspan(record.size);
   }
   return bytes.empty();

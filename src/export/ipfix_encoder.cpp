@@ -92,12 +92,6 @@ std::size_t get_template_index(const FlowRecord& record) {
          (record.event == FlowEvent::kLog ? 8 : 0);
 }
 
-std::string get_valid_name(const Device& device) {
-  const std::string_view name(reinterpret_cast<const char*>(device.name.data()),
-                              kMaxDeviceNameLength);
-  return replace_invalid_utf8(name.substr(0, name.find('\0')));
-}
-
 /// Calls `visit(Element, const auto& value)` for each field. This defines both the templates and
 /// the data records.
 template <typename Visitor>
@@ -134,8 +128,9 @@ void visit_fields(const FlowRecord& record, std::uint64_t flow_id, const Visitor
           get_action(packet.verdict) == Action::kAccept ? kFlowAlert : kFlowDenied);
     visit(Element::kSelectorId, std::uint64_t{packet.rule_line});
     visit(Element::kSelectorName, replace_invalid_utf8(record.get_prefix()));
-    visit(Element::kInterfaceName, get_valid_name(packet.devices.input));
-    visit(to_reverse(Element::kInterfaceName), get_valid_name(packet.devices.output));
+    visit(Element::kInterfaceName, replace_invalid_utf8(packet.devices.input.get_name()));
+    visit(to_reverse(Element::kInterfaceName),
+          replace_invalid_utf8(packet.devices.output.get_name()));
     return;
   }
   visit(Element::kFlowEndReason, kFlowEndReasons[static_cast<std::size_t>(record.end_reason)]);
