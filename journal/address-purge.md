@@ -78,3 +78,11 @@ Packets and writes do no additional work. An idle card tests one more background
 
 Its scan is not the limit: a listing reads 200 M records a second. On the chassis, `-F -f ipv4` deleted 45 M records in 29 s, or 1.6 M a second, and the cards spent
 330 core-seconds on background work meanwhile, probably resizing for the new mix of families. Deleting on the card might reach 10 M a second, but needs the protocol rejected above.
+
+## A repeated purge overtook its first attempt
+
+An independent tester closed a purge's connection and repeated it at the same controller. The first attempt shared a batch with a purge of 3 M records, so the repetition was confirmed first.
+The first attempt then deleted 141 and 147 of 200 connections that were opened after that confirmation. Batches run on five threads and end in any order.
+
+Cancelling a request when its connection closes would miss a caller that is cut off. Ending all batches in order would delay every purge behind a large one.
+So a confirmation waits only for the earlier batches that overlap its prefixes. Attempts at two controllers are still not ordered, as the manual says.

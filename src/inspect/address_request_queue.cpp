@@ -77,7 +77,7 @@ class AddressRequestQueue::Session {
 
   /// Removes from `batch` the requests that have ended. A truncated listing ends the scan, because
   /// its records would delay the other requests. Those then remain.
-  void run_scan(std::vector<Request>& batch) {
+  void run_scan(std::vector<Request>& batch, ConfirmationOrder& order) {
     start_scan(batch);
     const TimePoint deadline = std::ranges::max_element(batch, {}, &Request::deadline)->deadline;
     const auto check_interruption = [&] {
@@ -110,7 +110,10 @@ class AddressRequestQueue::Session {
       } else if (is_final) {
         result.device_paths.assign(scan_.get_device_paths().begin(),
                                    scan_.get_device_paths().end());
-        request.promise.set_value(std::move(result));
+        order.confirm_request(
+            request.batch_id, std::move(request.prefixes),
+            [promise = std::make_shared<std::promise<AddressResult>>(std::move(request.promise)),
+             result = std::move(result)]() mutable { promise->set_value(std::move(result)); });
       }
       return is_final || now >= request.deadline;
     });
@@ -224,6 +227,16 @@ std::vector<AddressRequestQueue::Request> AddressRequestQueue::take_batch(
   ++running_batch_count_;
   next_batch_time_ = Clock::now() + kBatchInterval;
   prefix_count_ = 0;
+  std::vector<AddressPrefix> purged_prefixes;
+  for (const Request& request : requests_) {
+    if (operation_ == Operation::kDelete) {
+      purged_prefixes.insert(purged_prefixes.end(), request.prefixes.begin(), request.prefixes.end());
+    }
+  }
+  const auto batch_id = confirmation_order_.begin_batch(std::move(purged_prefixes));
+  for (Request& request : requests_) {
+    request.batch_id = batch_id;
+  }
   return std::exchange(requests_, {});
 }
 
@@ -235,12 +248,13 @@ void AddressRequestQueue::serve_requests(const std::stop_token& stop_token) {
       session.reset();
       continue;
     }
+    const ConfirmationOrder::BatchId batch_id = batch.front().batch_id;
     try {
       while (!batch.empty()) {
         if (!session) {
           session.emplace(operation_, source_, stop_token);
         }
-        session->run_scan(batch);
+        session->run_scan(batch, confirmation_order_);
       }
     } catch (const std::exception&) {
       session.reset();
@@ -248,6 +262,7 @@ void AddressRequestQueue::serve_requests(const std::stop_token& stop_token) {
         request.promise.set_exception(std::current_exception());
       }
     }
+    confirmation_order_.end_batch(batch_id);
     const std::scoped_lock lock(mutex_);
     --running_batch_count_;
   }

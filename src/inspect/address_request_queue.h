@@ -10,6 +10,7 @@
 #include "base/device_path.h"
 #include "client/client_config.h"
 #include "conntrack/address_set.h"
+#include "inspect/confirmation_order.h"
 
 namespace flowring {
 
@@ -45,6 +46,7 @@ class AddressRequestQueue {
     TimePoint deadline;
     AddressResult result;
     std::promise<AddressResult> promise;
+    ConfirmationOrder::BatchId batch_id = 0;
   };
   class Session;
 
@@ -53,6 +55,7 @@ class AddressRequestQueue {
 
   const Operation operation_;
   const ClientSource source_;
+  ConfirmationOrder confirmation_order_;
   std::mutex mutex_;
   std::condition_variable_any condition_;
   std::vector<Request> requests_;
