@@ -230,7 +230,8 @@ std::vector<AddressRequestQueue::Request> AddressRequestQueue::take_batch(
   std::vector<AddressPrefix> purged_prefixes;
   for (const Request& request : requests_) {
     if (operation_ == Operation::kDelete) {
-      purged_prefixes.insert(purged_prefixes.end(), request.prefixes.begin(), request.prefixes.end());
+      purged_prefixes.insert(purged_prefixes.end(), request.prefixes.begin(),
+                             request.prefixes.end());
     }
   }
   const auto batch_id = confirmation_order_.begin_batch(std::move(purged_prefixes));

@@ -11,7 +11,7 @@ TEST(SettingsTest, every_name_sets_exactly_its_own_value) {
   for (const SettingDescription& setting : describe_settings({})) {
     Settings settings;
     SettingValues expected_values = get_setting_values(settings);
-    expected_values[setting.name] = std::to_string(setting.value + 1);
+    expected_values[setting.name] = std::to_string(setting.value == 1 ? 0 : setting.value + 1);
     set_setting_value(settings, setting.name, expected_values[setting.name]);
     EXPECT_EQ(get_setting_values(settings), expected_values);
   }
