@@ -50,6 +50,9 @@ A cluster test once found 2,001 records for 2,000 connections. It was no duplica
 
 The test that a record and its write share a message at first passed without that rule: with items of one size, every full message happened to end before a record.
 
+The interim schedule first started at partition 0 in each process. After a rolling restart the cards had different phases, and 28% of 3,000 connections waited over 1.2 intervals for
+a record. It now follows the wall clock, which all cards share. A wrong clock can only skip or repeat one turn.
+
 ## Cost
 
 All figures are from a shared 32-core AMD EPYC with a load average above 100, so the rates are lower bounds.

@@ -20,7 +20,7 @@ struct ServiceCardConfig {
   /// The requested entries in flight. Writes queue behind them, for under a millisecond.
   std::size_t copy_window_entry_count = 8192;
   std::shared_ptr<CpuMeter> cpu_meter = std::make_shared<CpuMeter>();
-  /// Only for the times in the flow log.
+  /// Only for the flow log's times and schedule.
   std::function<std::int64_t()> read_unix_time_ms = [] { return 0; };
 };
 

@@ -24,6 +24,7 @@ class FlowLog final : private ConnectionEvents::Listener {
   bool has_exporters() const { return !exporters_.empty(); }
   const std::list<ExporterLog>& get_exporters() const { return exporters_; }
   ExporterLog* find_exporter(ExporterId id);
+  std::int64_t get_unix_time_ms(TimePoint now);
   std::int64_t get_buffer_limit(FlowLogKind kind) const;
   /// Returns true while so many connection records wait that optional work must yield to them.
   bool has_backlog(const ExporterLog& exporter) const;
@@ -47,7 +48,6 @@ class FlowLog final : private ConnectionEvents::Listener {
  private:
   void handle_event(const ConnectionEvent& event, TimePoint now) override;
   void handle_unsaved_entry(Partition& partition, const RecordSummary& summary) override;
-  std::int64_t get_unix_time_ms(TimePoint now);
   void add_record(PartitionHeader& header, FlowRecord& record, TimePoint now);
   bool admit_background_item(const PartitionHeader& header);
   bool has_room(const ExporterLog& exporter, FlowLogIndex index, const FlowRecord& record) const;

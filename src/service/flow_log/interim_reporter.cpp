@@ -7,7 +7,7 @@ namespace flowring {
 namespace {
 
 /// An idle card wakes this often, and then handles all partitions that are due.
-constexpr Duration kStepInterval = std::chrono::milliseconds(50);
+constexpr std::chrono::milliseconds kStepInterval(50);
 constexpr Duration kBlockedRetryInterval = std::chrono::milliseconds(1);
 constexpr std::uint32_t kMaxStepPartitionCount = 256;
 
@@ -16,18 +16,27 @@ constexpr std::uint32_t kMaxStepPartitionCount = 256;
 StepWork InterimReporter::run_step(std::uint32_t entry_limit, TimePoint now) {
   const Settings& settings = state_.get_settings();
   const std::uint32_t partition_count = store_.get_partition_count();
-  const Duration partition_interval = settings.flow_log_interim / partition_count;
-  if (previous_due_time_ < now - settings.flow_log_interim - kStepInterval) {
-    previous_due_time_ = now;  // The first pass starts, or the card is a whole pass behind.
+  const std::chrono::milliseconds unix_time(flow_log_.get_unix_time_ms(now));
+  const auto count_turns = [&](std::chrono::milliseconds time) {
+    return time * partition_count /
+           std::chrono::ceil<std::chrono::milliseconds>(settings.flow_log_interim);
+  };
+  // All cards step at the same times, so a move rarely comes between their turns for a partition.
+  const std::int64_t due_turn_count = count_turns(unix_time - unix_time % kStepInterval);
+  const std::int64_t max_lag = partition_count + count_turns(kStepInterval);
+  if (turn_number_ > due_turn_count || turn_number_ < due_turn_count - max_lag) {
+    // The first pass starts, the clock or the interval has changed, or the card is a pass behind.
+    turn_number_ = due_turn_count;
+    cursor_ = {};
   }
   next_step_time_ = now;
   std::uint32_t entry_count = 0;
   for (std::uint32_t count = 0; count < kMaxStepPartitionCount; ++count) {
-    if (now < previous_due_time_ + partition_interval) {
-      next_step_time_ = now + kStepInterval;
+    if (turn_number_ == due_turn_count) {
+      next_step_time_ = now + kStepInterval - unix_time % kStepInterval;
       break;
     }
-    Partition* partition = store_.find_partition(partition_id_);
+    Partition* partition = store_.find_partition(turn_number_ % partition_count);
     if (partition != nullptr && is_assigned_owner(partition->get_role()) &&
         partition->get_record_counts().live_count != 0) {
       if (executor_.can_write_records(*partition, now)) {
@@ -44,8 +53,7 @@ StepWork InterimReporter::run_step(std::uint32_t entry_limit, TimePoint now) {
     }
     blocked_since_.reset();
     cursor_ = {};
-    partition_id_ = (partition_id_ + 1) % partition_count;
-    previous_due_time_ += partition_interval;
+    ++turn_number_;
     if (entry_count >= entry_limit) {
       break;
     }

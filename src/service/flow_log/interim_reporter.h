@@ -7,7 +7,8 @@
 namespace flowring {
 
 /// Adds an interim record for each open connection once in `flow_log_interim_ms`. The partitions
-/// are due one after another, so the records are spread evenly over that time.
+/// are due one after another, so the records are spread evenly over that time. The schedule follows
+/// the wall clock, so a partition keeps its turn when it moves.
 class InterimReporter final : public BackgroundTask {
  public:
   InterimReporter(const ClusterState& state, PartitionStore& store, PeerTable& peers,
@@ -36,12 +37,12 @@ class InterimReporter final : public BackgroundTask {
   const TrackerRules& rules_;
   FlowLog& flow_log_;
 
-  PartitionId partition_id_ = 0;
+  /// Counts the turns of all partitions since 1970. The next one is for this number, modulo the
+  /// partition count.
+  std::int64_t turn_number_ = 0;
   EntryCursor cursor_;
-  /// When the partition before `partition_id_` was due.
-  TimePoint previous_due_time_ = TimePoint::min();
   TimePoint next_step_time_ = TimePoint::min();
-  /// Since when the owned partition `partition_id_` could not be written.
+  /// Since when the owned partition of this turn could not be written.
   std::optional<TimePoint> blocked_since_;
 };
 

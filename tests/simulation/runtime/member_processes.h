@@ -95,6 +95,9 @@ class CardProcess final : public MemberProcess {
     CardConfig config{get_config(), hash_key};
     if constexpr (std::is_same_v<Card, ServiceCard>) {
       config.copy_window_entry_count /= record_scale;
+      config.read_unix_time_ms = [this] {
+        return environment_.get_time().time_since_epoch() / 1ms;
+      };
       config.cpu_meter = std::make_shared<SimulatedCpuMeter>(*this);
     }
     return config;

@@ -2,6 +2,7 @@
 
 #include "service/replication/peer_messages.h"
 #include "simulation/runtime/exporter_process.h"
+#include "simulation/scenarios/many_flows.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace flowring::simulation {
@@ -142,6 +143,33 @@ TEST_F(FlowLogTest, end_record_and_its_write_share_a_message) {
   }
   network_.observe_message = previous_observer;
   EXPECT_GT(full_message_count, 3);
+}
+
+TEST(InterimRecordTest, move_to_a_card_that_started_later_keeps_the_interval) {
+  Environment environment(1);
+  ClusterConfig config{.partition_count = 64};
+  config.settings.timeouts.tcp_half_open_ms = 60'000;
+  config.settings.flow_log_interim = 2s;
+  Simulation simulation(environment, config);
+  add_flows(simulation, 200);
+  send_to_all_flows(simulation, kSyn);
+  std::map<std::uint16_t, std::vector<TimePoint>> times_by_zone;
+  const ExporterProcess exporter(
+      simulation.cluster, 6000, simulation.cluster.run_command(SetExporterCommand{"a"}).exporter_id,
+      {0, config.partition_count}, 1ms, [&](const FlowRecord& record) {
+        times_by_zone[record.summary.zone].push_back(environment.get_time());
+      });
+  environment.run_for(3s);
+  simulation.cluster.add_member(MemberRole::kServiceCard);
+  environment.run_for(5s);
+
+  ASSERT_EQ(times_by_zone.size(), 200);
+  for (const auto& [zone, times] : times_by_zone) {
+    ASSERT_GE(times.size(), 3) << zone;
+    for (std::size_t index = 1; index < times.size(); ++index) {
+      ASSERT_NEAR(to_seconds(times[index] - times[index - 1]), 2, 0.3) << zone;
+    }
+  }
 }
 
 }  // namespace
