@@ -53,6 +53,9 @@ The test that a record and its write share a message at first passed without tha
 The interim schedule first started at partition 0 in each process. After a rolling restart the cards had different phases, and 28% of 3,000 connections waited over 1.2 intervals for
 a record. It now follows the wall clock, which all cards share. A wrong clock can only skip or repeat one turn.
 
+An exporter at first sent nothing while its output blocked. A collector that paused for 6 s thus let a standby take over, with 120,000 duplicates, and a stop could time out on two
+batches of 8 MiB. It now renews its claim during a write, and sizes its batches for half a second of its output.
+
 ## Cost
 
 All figures are from a shared 32-core AMD EPYC with a load average above 100, so the rates are lower bounds.

@@ -62,7 +62,7 @@ class Exporter {
       }
       if (write_.valid() && write_.wait_for(Duration{}) == std::future_status::ready) {
         finish_write();
-        reader.acknowledge_batch();
+        reader.acknowledge_batch(now);
       }
       if (std::optional batch = reader.take_batch(now)) {
         start_write(std::move(*batch));

@@ -14,8 +14,13 @@ constexpr Duration kBlockedRetryInterval = milliseconds(2);
 /// Bounds the rate at which a file is synchronized, unless a batch has kMinEarlyBatchSize bytes.
 constexpr Duration kBatchInterval = milliseconds(20);
 constexpr std::size_t kMinEarlyBatchSize = 1 << 20;
-/// No request is sent while the batch is this large.
-constexpr std::size_t kMaxBatchSize = 8 << 20;
+/// A stop waits for two batches, so each shall take the output about this long.
+constexpr Duration kTargetWriteDuration = milliseconds(500);
+constexpr std::size_t kMinBatchSizeLimit = 128 << 10;
+constexpr std::size_t kMaxBatchSizeLimit = 8 << 20;
+constexpr Duration kRenewalInterval = milliseconds(500);
+/// After one write has taken this long, another process may take over.
+constexpr Duration kMaxClaimedWriteDuration = std::chrono::seconds(30);
 constexpr Duration kStandbyDuration = std::chrono::seconds(1);
 constexpr std::size_t kTotalCursorCount = 64;
 constexpr std::size_t kMaxCardCursorCount = 8;
@@ -26,20 +31,25 @@ FlowLogReader::FlowLogReader(const FlowLogReaderConfig& config,
                              std::vector<NodeAddress> interface_cards, MessageSink& sink)
     : ClusterReader(std::move(interface_cards), sink),
       config_(config),
-      logs_(get_log_index(config.partition_count)) {}
+      logs_(get_log_index(config.partition_count)),
+      batch_size_limit_(kMinBatchSizeLimit) {}
 
 std::optional<std::vector<std::byte>> FlowLogReader::take_batch(TimePoint now) {
   if (written_positions_ || batch_.positions.empty() ||
-      (now < next_batch_time_ && batch_.records.size() < kMinEarlyBatchSize)) {
+      (now < take_time_ + kBatchInterval && batch_.records.size() < kMinEarlyBatchSize)) {
     return std::nullopt;
   }
-  next_batch_time_ = now + kBatchInterval;
+  take_time_ = now;
+  taken_size_ = batch_.records.size();
   ++taken_batch_count_;
   written_positions_ = std::exchange(batch_.positions, {});
   return std::exchange(batch_.records, {});
 }
 
-void FlowLogReader::acknowledge_batch() {
+void FlowLogReader::acknowledge_batch(TimePoint now) {
+  const std::size_t target_size =
+      taken_size_ * kTargetWriteDuration / std::max(now - take_time_, kBatchInterval);
+  batch_size_limit_ = std::clamp(target_size, kMinBatchSizeLimit, kMaxBatchSizeLimit);
   const PositionsByCard written_positions = std::exchange(written_positions_, std::nullopt).value();
   for (const auto& [node_id, positions] : written_positions) {
     for (const FlowLogPosition& position : positions) {
@@ -158,6 +168,7 @@ TimePoint FlowLogReader::send_requests(TimePoint now) {
       repeat_unconfirmed_positions();
     }
   }
+  renew_claims(now);
   TimePoint deadline = is_stopping_ ? next_repeat_time_ : TimePoint::max();
   const std::uint64_t acknowledged_batch_count = taken_batch_count_ - (written_positions_ ? 1 : 0);
   for (auto& [node_id, card] : cards_) {
@@ -167,7 +178,7 @@ TimePoint FlowLogReader::send_requests(TimePoint now) {
       continue;
     }
     for (Cursor& cursor : card.cursors) {
-      if (is_stopping_ || batch_.records.size() >= kMaxBatchSize ||
+      if (is_stopping_ || batch_.records.size() >= batch_size_limit_ ||
           (cursor.next == cursor.begin && cursor.awaited_batch_number > acknowledged_batch_count)) {
         continue;
       }
@@ -211,6 +222,25 @@ void FlowLogReader::send_acknowledgements(NodeId node_id, Card& card) {
   }
 }
 
+/// The cursors may all be waiting for the output. An empty request shows that the process runs.
+void FlowLogReader::renew_claims(TimePoint now) {
+  if (written_positions_ && now >= next_renewal_time_ &&
+      now < take_time_ + kMaxClaimedWriteDuration) {
+    next_renewal_time_ = now + kRenewalInterval;
+    const FlowLogRequest request = make_request(++last_request_id_);
+    for (const auto& [node_id, card] : cards_) {
+      get_sink().send_message(node_id, Channel::kData, {to_bytes(request)});
+    }
+  }
+}
+
+FlowLogRequest FlowLogReader::make_request(std::uint64_t request_id) const {
+  return {.request_id = request_id,
+          .start_unix_time_ns = config_.start_unix_time_ns,
+          .share = config_.share,
+          .exporter_id = config_.exporter_id};
+}
+
 void FlowLogReader::send_request(NodeId node_id, Cursor& cursor, TimePoint now) {
   // A repeated request keeps its id, so that a slow card's reply still counts.
   if (cursor.request_id == 0) {
@@ -219,12 +249,9 @@ void FlowLogReader::send_request(NodeId node_id, Cursor& cursor, TimePoint now) 
   if (cursor.next == cursor.begin) {
     cursor.next_pass_time = now + kPassInterval;
   }
-  const FlowLogRequest request{.request_id = cursor.request_id,
-                               .start_unix_time_ns = config_.start_unix_time_ns,
-                               .share = config_.share,
-                               .exporter_id = config_.exporter_id,
-                               .begin = cursor.next,
-                               .end = cursor.end};
+  FlowLogRequest request = make_request(cursor.request_id);
+  request.begin = cursor.next;
+  request.end = cursor.end;
   const bool is_sent = get_sink().send_message(node_id, Channel::kData, {to_bytes(request)});
   cursor.next_request_time = now + (is_sent ? kReplyTimeout : kBlockedRetryInterval);
 }

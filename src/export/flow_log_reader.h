@@ -43,7 +43,7 @@ class FlowLogReader final : public ClusterReader {
   /// Returns the next batch of FlowRecord values, which may be empty, if one is due. Call
   /// acknowledge_batch() once the output has them: no further batch precedes that.
   std::optional<std::vector<std::byte>> take_batch(TimePoint now);
-  void acknowledge_batch();
+  void acknowledge_batch(TimePoint now);
 
   /// Reads no more records. Idempotent.
   void stop_reading() { is_stopping_ = true; }
@@ -97,6 +97,8 @@ class FlowLogReader final : public ClusterReader {
   void handle_confirmation(ByteReader reader);
   void repeat_unconfirmed_positions();
   void send_acknowledgements(NodeId node_id, Card& card);
+  void renew_claims(TimePoint now);
+  FlowLogRequest make_request(std::uint64_t request_id) const;
   void send_request(NodeId node_id, Cursor& cursor, TimePoint now);
 
   FlowLogReaderConfig config_;
@@ -112,7 +114,12 @@ class FlowLogReader final : public ClusterReader {
   /// Of the batch that is being written.
   std::optional<PositionsByCard> written_positions_;
   std::uint64_t taken_batch_count_ = 0;
-  TimePoint next_batch_time_ = TimePoint::min();
+  /// Of the batch that was taken last.
+  TimePoint take_time_ = TimePoint::min();
+  std::size_t taken_size_ = 0;
+  /// No request is sent while the batch is this large. It follows the rate of the output.
+  std::size_t batch_size_limit_;
+  TimePoint next_renewal_time_ = TimePoint::min();
 
   bool has_all_partitions_ = false;
   bool is_stopping_ = false;

@@ -43,7 +43,7 @@ class ExporterProcess final : public Process {
       visit_flow_records(*batch, output_);
       environment_.schedule_event(
           environment_.random.draw_duration({}, max_write_duration_),
-          [this] { post_action([this](TimePoint /*now*/) { reader_.acknowledge_batch(); }); });
+          [this] { post_action([this](TimePoint now) { reader_.acknowledge_batch(now); }); });
     } else if (reader_.is_finished()) {
       crash_process(true);
     }

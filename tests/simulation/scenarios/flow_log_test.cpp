@@ -145,6 +145,26 @@ TEST_F(FlowLogTest, end_record_and_its_write_share_a_message) {
   EXPECT_GT(full_message_count, 3);
 }
 
+TEST(FlowLogStandbyTest, slow_output_keeps_its_partitions) {
+  Environment environment(1);
+  ClusterConfig config{.partition_count = 1024, .service_card_count = 3};
+  config.settings.flow_log_interim = {};
+  Simulation simulation(environment, config);
+  const ExporterId id = simulation.cluster.run_command(SetExporterCommand{"a"}).exporter_id;
+  // Every cursor of the first process then finds records, and waits for their write.
+  add_flows(simulation, 2000);
+  send_to_all_flows(simulation, kSyn);
+  environment.run_for(3s);
+  std::array<std::size_t, 2> record_counts{};
+  const ExporterProcess slow(simulation.cluster, 6000, id, {0, 1024}, 25s,
+                             [&](const FlowRecord& /*record*/) { ++record_counts[0]; });
+  environment.run_for(50ms);
+  const ExporterProcess standby(simulation.cluster, 6001, id, {0, 1024}, 1ms,
+                                [&](const FlowRecord& /*record*/) { ++record_counts[1]; });
+  EXPECT_TRUE(environment.run_until([&] { return record_counts[0] == 2000; }, 100s));
+  EXPECT_EQ(record_counts[1], 0);
+}
+
 TEST(InterimRecordTest, move_to_a_card_that_started_later_keeps_the_interval) {
   Environment environment(1);
   ClusterConfig config{.partition_count = 64};
