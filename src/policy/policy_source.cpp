@@ -135,6 +135,10 @@ class SetExtractor {
 
   PolicySource build_source() && {
     std::string text = editor_.build_text(true);
+    // The text may then end inside a block, where the statements would cause further errors.
+    if (!errors_.is_empty()) {
+      appended_text_.clear();
+    }
     if (!appended_text_.empty()) {
       text += text.ends_with('\n') ? "" : "\n";
       // Only an empty line ends a statement whose last line has a backslash.
