@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cmath>
 
 #include "ring/balance.h"
 #include "ring/traffic_model.h"
@@ -16,6 +17,10 @@ constexpr double kMaxFailoverExcess = 0.145;
 constexpr double kPlannerTolerance = 0.02;
 /// If a ring exceeds a bound, the next attempt uses this fraction of the allowed record excess.
 constexpr std::array kAttemptScales{1.0, 0.75, 0.5, 0.25, 0.125, 0.0};
+/// If a change of members exceeds a bound, each further attempt undoes this much more of the load
+/// shift. That adds to its movement, and another random search often suffices.
+constexpr double kShiftReductionStep = 0.015;
+constexpr int kShiftedAttemptCount = 32;
 /// See TrafficModel::compute_gain().
 constexpr double kMinGain = 0.05;
 /// Above this many tokens per virtual node, those of formerly hot partitions are removed.
@@ -142,12 +147,16 @@ std::optional<LoadShift> plan_load_shift(std::span<const RingCard> cards,
 LoadShift plan_shifted_tokens(std::span<const RingCard> cards, const RecordFactors& record_factors,
                               std::span<const Token> current_tokens, double max_record_excess,
                               const PlannerOptions& options) {
-  if (!record_factors.empty()) {
-    std::vector<Token> tokens =
-        plan_tokens(apply_record_factors(cards, record_factors), current_tokens, options);
-    if (RecordBounds(cards, max_record_excess)
-            .accepts_placement(compute_placement(cards, tokens, options.partition_count))) {
-      return {std::move(tokens), record_factors};
+  const RecordBounds bounds(cards, max_record_excess);
+  for (int attempt = 0; attempt < kShiftedAttemptCount && !record_factors.empty(); ++attempt) {
+    LoadShift shift{{}, record_factors};
+    for (auto& [card_id, factor] : shift.record_factors) {
+      factor = std::lerp(factor, 1.0, attempt * kShiftReductionStep);
+    }
+    shift.tokens =
+        plan_tokens(apply_record_factors(cards, shift.record_factors), current_tokens, options);
+    if (bounds.accepts_placement(compute_placement(cards, shift.tokens, options.partition_count))) {
+      return shift;
     }
   }
   return {plan_tokens(cards, current_tokens, options), {}};

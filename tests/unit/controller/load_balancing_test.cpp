@@ -318,6 +318,19 @@ TEST_P(LoadBalancingTest, added_card_takes_only_its_share_of_a_shifted_ring) {
   EXPECT_NEAR(measure_movement(before, placement_).owner_fraction * 17, 1, 0.15);
 }
 
+// The shift leaves cards just below the record bound, so the first plan for the new card can miss
+// it.
+TEST_P(LoadBalancingTest, added_card_does_not_undo_a_shift_that_has_reached_the_record_bound) {
+  mean_utilization_ = 0.45;
+  start_cluster(21, 20);
+  slowdowns_[3] = slowdowns_[10] = slowdowns_[17] = 2;
+  ASSERT_GT(run_for(10s), 0);
+  const Placement before = placement_;
+  cards_.push_back({21, "host0"});
+  set_tokens(plan_shifted_tokens(cards_, record_factors_, tokens_, kMaxRecordExcess, {}).tokens);
+  EXPECT_NEAR(measure_movement(before, placement_).owner_fraction * 22, 1, 0.1);
+}
+
 /// Real controllers, and cards that report 1,000 packets a second for each owned partition.
 class SlowCardTest : public test::ClusterFixture {
  protected:
