@@ -15,6 +15,50 @@ constexpr std::size_t kCandidateCount = 16;
 constexpr std::uint32_t kNeighbourCount = 16;
 constexpr std::uint32_t kMinCardCountForRepetition = 24;
 
+/// A card inherits one arc of a failed card for each of its tokens that follows one of that card.
+/// Exchanges tokens within their domains wherever that makes these counts more even.
+void even_out_successors(const CardSet& cards, bool is_mirrored, std::span<CardIndex> order,
+                         Sampler& sampler) {
+  constexpr std::size_t kAttemptsPerToken = 128;
+  constexpr std::size_t kMaxAttemptCount = 200'000;
+  /// The penalty of a card that follows itself, relative to another pair.
+  constexpr double kSameCardFactor = 1000;
+  std::vector<int> pair_counts(std::size_t{cards.size()} * cards.size());
+  // Returns the change of the penalty, the sum of the squared counts over the expected ones.
+  const auto count_pair = [&](std::size_t index, int sign) {
+    CardIndex first = order[index % order.size()];
+    CardIndex second = order[(index + 1) % order.size()];
+    if (is_mirrored && first > second) {
+      std::swap(first, second);
+    }
+    int& count = pair_counts[std::size_t{first} * cards.size() + second];
+    count += sign;
+    return (2 * count * sign - 1) * (first == second ? kSameCardFactor : 1) /
+           (cards[first].owned_share * cards[second].owned_share);
+  };
+  const auto set_card = [&](std::size_t index, CardIndex card) {
+    const double change = count_pair(index + order.size() - 1, -1) + count_pair(index, -1);
+    order[index] = card;
+    return change + count_pair(index + order.size() - 1, 1) + count_pair(index, 1);
+  };
+  const auto swap_cards = [&](std::size_t first, std::size_t second) {
+    const CardIndex first_card = order[first];
+    const double change = set_card(first, order[second]);
+    return change + set_card(second, first_card);
+  };
+  for (std::size_t index = 0; index < order.size(); ++index) {
+    count_pair(index, 1);
+  }
+  for (auto count = std::min(kAttemptsPerToken * order.size(), kMaxAttemptCount); count > 0;
+       --count) {
+    const std::size_t first = sampler.draw_index(order.size());
+    const std::size_t second = sampler.draw_index(order.size());
+    if (cards.is_same_domain(order[first], order[second]) && swap_cards(first, second) > 1e-6) {
+      swap_cards(first, second);
+    }
+  }
+}
+
 /// Returns the card of each token in clockwise order: a shuffle in which each next token is the
 /// best of a few random candidates. If `is_mirrored`, the order will also be used in reverse.
 std::vector<CardIndex> order_tokens(const CardSet& cards,
@@ -44,6 +88,10 @@ std::vector<CardIndex> order_tokens(const CardSet& cards,
     std::swap(order[index], order[best]);
     ++successor_counts[order[index]];
     pair_counts[std::size_t{order[index]} * cards.size() + previous] += is_mirrored ? 1 : 0;
+  }
+  // With few tokens, the rounding of their arcs matters more.
+  if (std::ranges::min(token_counts) >= kNeighbourCount / 2) {
+    even_out_successors(cards, is_mirrored, order, sampler);
   }
   return order;
 }
