@@ -1,5 +1,7 @@
 # Table growth
 
+The limit of a fifth on small steps is superseded by [opening-timeouts.md](opening-timeouts.md).
+
 ## Problem
 
 T4 triples the record count, and ran at 0.34 M first packets/s per card core. Every table grew by

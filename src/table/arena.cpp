@@ -63,7 +63,8 @@ struct Arena::Implementation {
     std::size_t block_size;
   };
 
-  explicit Implementation(std::size_t size) : mapping(size) {}
+  Implementation(std::size_t size, bool has_threads)
+      : mapping(size), prefaulter(bytes, has_threads) {}
 
   std::size_t to_offset(const void* address) const {
     return std::bit_cast<std::uintptr_t>(address) - std::bit_cast<std::uintptr_t>(bytes.data());
@@ -71,7 +72,7 @@ struct Arena::Implementation {
 
   HugePageMapping mapping;
   std::span<std::byte> bytes = mapping.get_aligned_bytes();
-  PagePrefaulter prefaulter{bytes};
+  PagePrefaulter prefaulter;
   std::size_t used_size = 0;
   /// The free ranges below `used_size`.
   GapIndex gaps{bytes.data()};
@@ -79,7 +80,8 @@ struct Arena::Implementation {
   boost::unordered_flat_map<std::size_t, Tag> tags;
 };
 
-Arena::Arena(std::size_t size) : implementation_(std::make_unique<Implementation>(size)) {}
+Arena::Arena(std::size_t size, bool has_threads)
+    : implementation_(std::make_unique<Implementation>(size, has_threads)) {}
 
 Arena::~Arena() = default;
 
@@ -188,9 +190,12 @@ void* Arena::do_allocate(std::size_t size, std::size_t alignment) {
   is_headroom_resident_ = false;
   const auto size_with_reserve =
       static_cast<std::size_t>((1 + reserve_fraction_) * static_cast<double>(get_allocated_size()));
+  // Resizing stops before it makes a page urgent.
+  constexpr double kUrgentHeadroom = (kMinHeadroomForResizing + kMinHeadroomForBackfill) / 2;
+  const std::size_t headroom = compute_arena_headroom(arena.used_size);
   arena.prefaulter.set_target_size(
-      std::max(arena.used_size, std::min(size_with_reserve, size_limit_)) +
-      compute_arena_headroom(arena.used_size));
+      std::max(arena.used_size, std::min(size_with_reserve, size_limit_)) + headroom,
+      arena.used_size + static_cast<std::size_t>(kUrgentHeadroom * static_cast<double>(headroom)));
   update_pressure();
   return &arena.bytes[offset];
 }

@@ -28,7 +28,8 @@ enum class MemoryPressure : std::uint8_t {
 class Arena final : public std::pmr::memory_resource {
  public:
   /// Reserves `size` bytes of address space, which becomes resident as allocations approach it.
-  explicit Arena(std::size_t size);
+  /// Without `has_threads`, no headroom ever becomes resident.
+  explicit Arena(std::size_t size, bool has_threads = true);
   ~Arena() override;
 
   /// Returns the resident fraction of the headroom beyond the highest allocation. It falls below 1

@@ -128,14 +128,14 @@ bool RecordTable::exceeds_max_load(std::uint32_t entry_count) const {
   return entry_count > view_.get_home_slot_count() * context_->get_max_load_factor();
 }
 
-/// Takes a small step while resident memory is scarce, so that new connections need not wait.
-/// Beyond a fifth of the planned size, such steps would fragment the arena.
+/// Takes a small step while resident memory is scarce, so that new connections need not wait. The
+/// tables of a card grow at about the same time, and their planned size can be many times larger.
 void RecordTable::grow_table() {
   // An incomplete copy has only the latest writes, and its backfill will choose its size.
   const double mean_count = context_->get_mean_entry_count(is_ipv6_);
   const bool prefers_small_step =
       context_->get_resident_headroom() < kMinHeadroomForResizing &&
-      view_.get_home_slot_count() < context_->get_planned_slot_count(is_ipv6_) / 5;
+      view_.get_home_slot_count() < context_->get_planned_slot_count(is_ipv6_) / 2;
   if (load_.entry_count >= mean_count / 8 && load_.entry_count < mean_count / 2 &&
       !prefers_small_step) {
     resize_for_entries(static_cast<std::uint32_t>(mean_count) + 1,

@@ -18,15 +18,14 @@ TableContext::TableContext(Arena* arena, const HashKey& hash_key, std::uint64_t 
       hasher_(hash_key) {}
 
 void TableContext::set_entry_limit(std::uint64_t entry_limit) {
-  if (entry_limit > entry_limit_) {
-    min_max_load_factor_ = get_max_load_factor();
-  }
+  min_max_load_factor_ = get_max_load_factor();
   entry_limit_ = std::max<std::uint64_t>(entry_limit, 1);
   occupancy_per_entry_ = 1 / static_cast<double>(entry_limit_);
 }
 
 void TableContext::update_plan(std::uint32_t table_count) {
   has_plan_ = get_occupancy() >= (has_plan_ ? kPlanEndOccupancy : kPlanStartOccupancy);
+  min_max_load_factor_ = has_plan_ ? get_max_load_factor() : kMinGrowthLoadPercent / 100.0;
   const double slots_per_entry = has_plan_ ? 1 / (kFinalLoadFactor * get_occupancy()) : 0;
   const auto plan_family = [&](Family& family, double slot_size) {
     const double slot_count = static_cast<double>(family.entry_count) * slots_per_entry;

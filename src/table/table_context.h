@@ -31,10 +31,9 @@ class TableContext {
   /// Tables come from `arena`, which must outlive the context, or from the heap if it is nullptr.
   TableContext(Arena* arena, const HashKey& hash_key, std::uint64_t entry_limit);
 
-  /// A higher limit lowers the load factor at which a table grows only with finish_growth().
-  /// Otherwise the next insert into each table would rehash it.
   void set_entry_limit(std::uint64_t entry_limit);
-  /// Call when no table is below its plan.
+  /// Call when no table is below its plan. Only that lowers get_max_load_factor(). If a higher
+  /// limit or fewer partitions did, the next insert into each table would rehash it.
   void finish_growth() { min_max_load_factor_ = kMinGrowthLoadPercent / 100.0; }
 
   /// Plans for `table_count` tables per family, and for the present mix of the families.

@@ -56,6 +56,9 @@ void TableResizer::update_plan() {
   if (has_moved || context.get_entry_count() < base_entry_count_) {
     base_entry_count_ = context.get_entry_count();
   }
+  if (has_moved) {
+    ungrown_partition_count_ = store_.get_partition_count();
+  }
   if (std::exchange(entry_limit_, context.get_entry_limit()) < context.get_entry_limit()) {
     base_entry_count_ = 0;  // The tables are too small for the new limit.
     ungrown_partition_count_ = store_.get_partition_count();

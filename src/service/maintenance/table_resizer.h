@@ -50,7 +50,8 @@ class TableResizer final : public BackgroundTask {
   PartitionId next_partition_ = 0;
   /// The consecutive partitions that had no table to shrink under MemoryPressure.
   std::uint32_t unchanged_partition_count_ = 0;
-  /// The partitions that the cursor has yet to pass since the entry limit rose.
+  /// The partitions that the cursor has yet to pass since the entry limit rose, or the number of
+  /// live copies changed.
   std::uint32_t ungrown_partition_count_ = 0;
   /// Of the TableContext, at the previous step.
   std::uint64_t entry_limit_ = store_.get_table_context().get_entry_limit();

@@ -171,6 +171,23 @@ TEST_F(TableResizerTest, higher_record_limit_resizes_full_tables_only_in_the_bac
   EXPECT_EQ(list_table_addresses(), addresses);
 }
 
+TEST_F(TableResizerTest, full_card_that_gives_up_partitions_does_not_rehash_the_others) {
+  constexpr std::uint32_t kKeptCount = kCopyCount * 3 / 4;
+  create_partitions(kCopyCount);
+  add_records<Ipv4Address>(kRecordLimit * 9 / 10);
+  for (PartitionId id = kKeptCount; id < kCopyCount; ++id) {
+    store_.remove_partition(*store_.find_partition(id), /*is_retired=*/false);
+  }
+  const std::uint64_t slot_count = context_.get_slot_count();
+  add_records<Ipv4Address>(kRecordLimit / 100);
+  EXPECT_EQ(context_.get_slot_count(), slot_count);
+
+  add_records<Ipv4Address>(kRecordLimit / 10);
+  finish_resizing();
+  EXPECT_GT(context_.get_slot_count(), slot_count + slot_count / 4);
+  EXPECT_LT(context_.get_max_load_factor(), 0.75);
+}
+
 class ArenaResizerTest : public TableResizerTest {
  protected:
   static constexpr std::uint32_t kSmallCopyCount = 4096;

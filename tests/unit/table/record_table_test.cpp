@@ -1,5 +1,6 @@
 #include "table/record_table.h"
 
+#include <functional>
 #include <map>
 #include <random>
 #include <thread>
@@ -47,6 +48,25 @@ class RecordTableTest : public testing::Test {
     if (value % 2 != 0) {
       table.mark_entry(inserted);
     }
+  }
+
+  /// Spreads `record_count` records over the tables of a card. Calls `prepare_insert` before each.
+  std::vector<RecordTable> fill_tables(TableContext& context, std::uint32_t record_count,
+                                       const std::function<void()>& prepare_insert) const {
+    constexpr std::uint32_t kTableCount = 256;
+    std::vector<RecordTable> tables;
+    tables.reserve(kTableCount);
+    while (tables.size() < kTableCount) {
+      tables.emplace_back(context, kIsIpv6<Address>);
+    }
+    for (std::uint32_t index = 0; index < record_count; ++index) {
+      context.update_plan(kTableCount);
+      prepare_insert();
+      const auto request = make_request(index);
+      auto& table = tables[get_partition(request.id.get_hash(), kTableCount)];
+      insert_record(table, table.get_view().find_slot(request.id), request, 0);
+    }
+    return tables;
   }
 
   /// Looks up all `requests` in one batch, whose visitor handles the hits.
@@ -144,26 +164,33 @@ TYPED_TEST(RecordTableTest, matches_map_when_all_keys_collide_in_the_last_bucket
 
 TYPED_TEST(RecordTableTest, full_card_uses_at_most_one_and_a_half_slots_per_record) {
   constexpr std::uint32_t kRecordCount = 1'000'000;
-  constexpr std::uint32_t kTableCount = 256;
   Arena arena(std::size_t{1} << 30U);
   TableContext context(&arena, HashKey{1, 2, 3}, kRecordCount);
-  std::vector<RecordTable> tables;
-  tables.reserve(kTableCount);
-  while (tables.size() < kTableCount) {
-    tables.emplace_back(context, kIsIpv6<TypeParam>);
-  }
-  for (std::uint32_t index = 0; index < kRecordCount; ++index) {
-    context.update_plan(kTableCount);
+  const std::vector<RecordTable> tables = this->fill_tables(context, kRecordCount, [&] {
     while (arena.get_resident_headroom() < kMinHeadroomForCreation) {
       std::this_thread::yield();
     }
-    const auto request = this->make_request(index);
-    auto& table = tables[get_partition(request.id.get_hash(), kTableCount)];
-    this->insert_record(table, table.get_view().find_slot(request.id), request, 0);
-  }
+  });
   EXPECT_LE(context.get_allocated_bytes(),
             kRecordCount * get_slot_size(kIsIpv6<TypeParam>) * 3 / 2);
   EXPECT_LE(arena.get_used_size(), kRecordCount * get_slot_size(kIsIpv6<TypeParam>) * 3 / 2);
+}
+
+// Each new byte costs the polling thread a page fault.
+TYPED_TEST(RecordTableTest, tables_stay_proportional_to_their_records_without_resident_memory) {
+  constexpr std::uint32_t kRecordLimit = 1'000'000;
+  Arena arena(std::size_t{1} << 30U, /*has_threads=*/false);
+  TableContext context(&arena, HashKey{1, 2, 3}, kRecordLimit);
+  double max_slots_per_record = 0;
+  this->fill_tables(context, kRecordLimit / 3, [&] {
+    if (context.has_plan()) {
+      max_slots_per_record =
+          std::max(max_slots_per_record, static_cast<double>(context.get_slot_count()) /
+                                             static_cast<double>(context.get_entry_count()));
+    }
+  });
+  EXPECT_GT(max_slots_per_record, 1);
+  EXPECT_LE(max_slots_per_record, 3);
 }
 
 }  // namespace
