@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <optional>
+#include <utility>
 #include <variant>
 #include <vector>
 
@@ -86,6 +87,10 @@ class HeldRequests {
     return targets;
   }
 
+  /// Call for each new request that only a pass can extract. The next step then takes two more, so
+  /// that the requests leave faster than they arrive, however long the duty cycles are.
+  void record_arrival() { step_size_ += 2; }
+
   /// Makes the next pass over the groups start as soon as the current one ends.
   void schedule_pass() { next_pass_time_ = TimePoint::min(); }
   TimePoint get_next_step_time(TimePoint now) const {
@@ -100,8 +105,7 @@ class HeldRequests {
   template <typename Predicate>
   std::vector<HeldRequest> extract_ready_groups(Duration interval, TimePoint now,
                                                 Predicate&& can_progress) {
-    // About 20 us, like a step of background work. See journal/failover-headroom.md.
-    constexpr std::size_t kStepSize = 128;
+    const std::size_t step_size = std::exchange(step_size_, kMinStepSize);
     std::vector<HeldRequest> requests;
     if (now < get_next_step_time(now)) {
       return requests;
@@ -112,7 +116,7 @@ class HeldRequests {
         unvisited_groups_.push_back(group.first);
       }
     }
-    for (std::size_t count = 0; count + requests.size() < kStepSize && !unvisited_groups_.empty();
+    for (std::size_t count = 0; count + requests.size() < step_size && !unvisited_groups_.empty();
          ++count, unvisited_groups_.pop_back()) {
       const RequestOrigin* oldest = find_oldest_origin(unvisited_groups_.back());
       if (oldest != nullptr && can_progress(unvisited_groups_.back(), *oldest)) {
@@ -123,8 +127,12 @@ class HeldRequests {
   }
 
  private:
+  /// About 20 us, like a step of background work. See journal/failover-headroom.md.
+  static constexpr std::size_t kMinStepSize = 128;
+
   boost::unordered_flat_map<std::uint32_t, std::vector<HeldRequest>> groups_;
   std::size_t request_count_ = 0;
+  std::size_t step_size_ = kMinStepSize;
   std::vector<std::uint32_t> unvisited_groups_;
   TimePoint next_pass_time_ = TimePoint::min();
 };

@@ -55,6 +55,10 @@ template <typename Address>
                                                         HoldState hold_state) {
   Partition& partition = *staged.partition;
   held_.add_request(partition.get_id(), {staged.origin, staged.request});
+  // The next request of a partition runs those that await authority.
+  if (!staged.was_held && hold_state == HoldState::kAwaitingEntry) {
+    held_.record_arrival();
+  }
   if (partition.get_hold_state() != HoldState::kAwaitingAuthority) {
     set_hold_state(partition, hold_state);
   }

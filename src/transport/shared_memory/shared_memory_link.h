@@ -95,12 +95,14 @@ class alignas(2 * kQueueLineSize) SharedMemoryLink final : public Link {
   }
 
   /// Requires a data message. A round reads one message per link, and a client's has more packets
-  /// than a reply. With equal budgets, a saturated interface card would start more than it ends.
+  /// than a reply. With equal budgets, a saturated interface card would start more than it ends,
+  /// and a service card would send more writes than it stores.
   std::size_t get_min_read_budget() const {
     const auto* header = ByteReader(data_reader_.peek_message()).read_value<MessageHeader>();
-    const bool is_reply = header != nullptr && (header->type == MessageType::kReplies ||
-                                                header->type == MessageType::kDeferredReplies);
-    return std::max<std::size_t>(min_read_budget_, is_reply ? kChannelByteBudget : 0);
+    const bool ends_packets = header != nullptr && (header->type == MessageType::kReplies ||
+                                                    header->type == MessageType::kDeferredReplies ||
+                                                    header->type == MessageType::kStreamData);
+    return std::max<std::size_t>(min_read_budget_, ends_packets ? kChannelByteBudget : 0);
   }
   void set_min_read_budget(std::uint32_t byte_count) { min_read_budget_ = byte_count; }
 

@@ -233,10 +233,15 @@ TEST_F(DoorbellTest, backlog_needs_no_further_doorbell_and_prevents_sleep) {
   EXPECT_EQ(receiver.get_gauge("shared_memory_links"), kSenderCount);
 }
 
-TEST_F(DoorbellTest, replies_pass_a_backlog_of_large_messages) {
+class MessagePriorityTest : public DoorbellTest, public testing::WithParamInterface<MessageType> {};
+
+INSTANTIATE_TEST_SUITE_P(Types, MessagePriorityTest,
+                         testing::Values(MessageType::kReplies, MessageType::kStreamData));
+
+TEST_P(MessagePriorityTest, replies_and_writes_pass_a_backlog_of_large_messages) {
   constexpr std::size_t kReplyCount = 40;
   std::string reply(400, 'r');
-  const MessageHeader header{.type = MessageType::kReplies};
+  const MessageHeader header{.type = GetParam()};
   std::memcpy(reply.data(), &header, sizeof header);
   for (std::size_t count = 0; count < kReplyCount; ++count) {
     ASSERT_TRUE(senders.front()->send_text(receiver.id, reply, Channel::kData));
