@@ -1,5 +1,7 @@
 # A failover exceeds its delay limit, and congestion refuses a repeated SYN (open)
 
+The delay is traced in [failover-at-peak.md](failover-at-peak.md).
+
 **Found by** the failover benchmark, with up to 709 ms against limits of 25 and 50, and by the audits.
 
 ## The delay

@@ -1,5 +1,7 @@
 # Replicas that are ready to serve
 
+Packets no longer wait for the sweep to take the steady path: see [failover-at-peak.md](failover-at-peak.md).
+
 ## Problem
 
 A stream carried neither the steady flag nor the result of the policy. After a failover or a move, each record's first packet

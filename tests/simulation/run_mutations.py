@@ -213,6 +213,9 @@ MUTATIONS = {
         "service/partition/partition.h", "|| may_have_changed_state ||",
         "|| (may_have_changed_state && false) ||"),
     "promotion_sweep": Edit("service/partition/partition.h", "promotion_cursor_ = {};", ""),
+    "promotion_ahead_of_the_sweep": Edit(
+        "service/datapath/batch_processor.cpp",
+        "partition->promote_entry(partition->get_table(lookup.is_ipv6), *lookup.slot, now);", ""),
     "inherited_steady_flag": Edit(
         "service/partition/partition.h", "is_unsent(table, slot) ?",
         "is_unsent(table, slot) && false ?"),

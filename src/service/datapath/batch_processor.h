@@ -91,6 +91,7 @@ class BatchProcessor {
   void record_sides(const Batch& batch);
   void run_lookups(const Batch& first_batch, TimePoint now);
   void answer_steady_lookups(TimePoint now);
+  bool promote_record(const Lookup& lookup, TimePoint now);
   void revalidate_lookups();
   void refuse_flood_lookups(TimePoint now);
   void prefetch_group(std::span<const Lookup> lookups);
@@ -126,6 +127,8 @@ class BatchProcessor {
   Fifo<Batch> batches_;
   std::uint32_t request_count_ = 0;
   LookupBatch lookups_;
+  /// A request of this cycle may be older than the term of its partition (rule 12).
+  bool has_old_batch_ = false;
   /// PartitionStore::get_view_version() of the lookups. Since then, only requests have run, which
   /// erase no entry.
   std::uint64_t view_version_ = 0;

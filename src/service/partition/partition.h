@@ -271,16 +271,24 @@ class alignas(kCacheLineSize) Partition {
   }
   /// Returns true if the steady path may answer each clean record that has kSteadyFlag.
   bool is_promotion_applied() const { return promotion_cursor_.is_at_end(); }
+  /// Makes that true for `slot`. A second call changes nothing.
+  void promote_entry(const RecordTable& table, Slot& slot, TimePoint now) const {
+    if ((slot.value.local_flags & RecordValue::kSteadyFlag) != 0 &&
+        may_lack_packets(slot.value, now)) {
+      slot.value.local_flags &= ~(is_unsent(table, slot) ? RecordValue::kSteadyFlag : 0);
+      slot.value.assume_lost_acks();
+    }
+  }
   /// Makes that true for about `entry_limit` more entries, and returns their number.
   std::uint32_t apply_promotion(std::uint32_t entry_limit, TimePoint now) {
     return copy_.visit_next_entries(
-        promotion_cursor_, entry_limit, [&](const RecordTable& table, Slot& slot) {
-          if ((slot.value.local_flags & RecordValue::kSteadyFlag) != 0 &&
-              may_lack_packets(slot.value, now)) {
-            slot.value.local_flags &= ~(is_unsent(table, slot) ? RecordValue::kSteadyFlag : 0);
-            slot.value.assume_lost_acks();
-          }
-        });
+        promotion_cursor_, entry_limit,
+        [&](const RecordTable& table, Slot& slot) { promote_entry(table, slot, now); });
+  }
+  /// Returns true if the steady path needs only leases and is_promotion_applied().
+  bool admits_steady_path() const {
+    return header_.role == PartitionRole::kOwner && hold_state_ == HoldState::kNone &&
+           is_complete() && !is_fenced_ && !remote_copies_.empty();
   }
 
  private:

@@ -97,10 +97,7 @@ void PartitionStore::add_fence_count(PartitionId id, int count) {
 
 void PartitionStore::refresh_views(Partition& partition) {
   std::array<PeerIndex, 2> leases{kNoPeer, kNoPeer};
-  if (partition.get_role() == PartitionRole::kOwner &&
-      partition.get_hold_state() == HoldState::kNone && partition.is_complete() &&
-      !is_fenced(partition.get_id()) && !partition.get_remote_copies().empty() &&
-      partition.is_promotion_applied()) {
+  if (partition.admits_steady_path() && partition.is_promotion_applied()) {
     leases = {partition.get_remote_copies().front().peer,
               partition.get_remote_copies().back().peer};
   }

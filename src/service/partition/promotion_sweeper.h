@@ -10,7 +10,7 @@
 namespace flowring {
 
 /// Applies rule 9 to the steady records that a repair has given to this card. The steady path does
-/// not check that rule, so until then the partition's packets go to the RequestExecutor.
+/// not check that rule, so until then the BatchProcessor applies it to the record of each packet.
 /// See journal/ready-replicas.md.
 class PromotionSweeper final : public BackgroundTask {
  public:

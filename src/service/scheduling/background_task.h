@@ -20,10 +20,13 @@ namespace cpu_shares {
 // Packets wait for these two.
 inline constexpr CpuShare kRelease{300, 100};
 inline constexpr CpuShare kMerge{100, 50};
-/// Until it ends, the packets of the promoted partitions cost more.
-inline constexpr CpuShare kPromotion{20, 30};
+/// Until it ends, the packets of the promoted partitions cost a little more.
+inline constexpr CpuShare kPromotion{3, 10};
 /// The sender and the receiver of a backfill each have this share.
 inline constexpr CpuShare kCopy{5, 30};
+/// Replaces it for the receiver of planned copies that owns no partition yet. Its share falls to
+/// kCopy as it gains its partitions, and at once if their packets queue.
+inline constexpr CpuShare kFirstCopy{200, 45};
 /// The part of the expiry sweep that its longest pass requires, and the part that shortens a pass.
 inline constexpr CpuShare kExpiry{100, 20};
 inline constexpr CpuShare kEarlyExpiry{20, 5};

@@ -75,6 +75,44 @@ TEST_F(ReadyReplicaTest, inherited_acknowledgement_numbers_are_lower_bounds) {
   EXPECT_EQ(get_record(b_).local_flags & tcp_flags::kAckCurrentPair, 0);
 }
 
+class SlowPromotionTest : public Scenario {
+ protected:
+  SlowPromotionTest() : Scenario(make_slow_config()) {}
+
+  static ClusterConfig make_slow_config() {
+    ClusterConfig config = make_long_timeout_config();
+    config.cpu_costs.table_entry = 50us;
+    return config;
+  }
+};
+
+TEST_F(SlowPromotionTest, packet_ahead_of_the_sweep_leaves_its_numbers_as_lower_bounds) {
+  std::vector<Flow*> flows(500);
+  std::ranges::generate(flows, [this] { return &add_flow_to_partition(); });
+  const auto send_to_flows = [&](const Packet& packet) {
+    for (Flow* flow : flows) {
+      simulation_.clients.submit_packet(*flow, packet, kFirstIngress);
+    }
+    simulation_.wait_for_results();
+    ASSERT_EQ(get_action(*flows.back()->operations.back().verdict), Action::kAccept);
+  };
+  for (const Packet& packet : {kSyn, kSynAck, kData}) {
+    send_to_flows(packet);
+  }
+  send_to_flows(
+      {PacketKind::kData, false, kAckNumbers[1]});  // The numbers are then no longer saved.
+  crash_and_repair(a_, c_);
+  decide_packet(kLookup);  // Acquires the lease.
+  send_to_flows(kData);
+  const Partition& partition = *b_.get_card().get_store().find_partition(flow_.partition);
+  ASSERT_FALSE(partition.is_promotion_applied());
+  std::size_t lower_bound_count = 0;
+  partition.get_copy().visit_entries([&](const RecordTable& /*table*/, const Slot& slot) {
+    lower_bound_count += slot.value.has_lost_acks() ? 1 : 0;
+  });
+  EXPECT_EQ(lower_bound_count, flows.size());
+}
+
 class UnkeyedReplicaTest : public ReadyReplicaTest {
  protected:
   UnkeyedReplicaTest()
