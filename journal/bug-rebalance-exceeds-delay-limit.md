@@ -1,4 +1,6 @@
-# Rebalancing delays saved packets by over 50 ms (open)
+# Rebalancing delays saved packets by over 50 ms
+
+Superseded by [joining-card-speed.md](joining-card-speed.md#a-removal-on-loaded-links), which has the cause.
 
 **Found by** the audits: in 15 of 15 rebalances across hosts, and 31 of 95 on one host. Those machines also had long delays without any event.
 

@@ -43,7 +43,10 @@ class ServiceCard::Implementation final : public MemberAgent::Listener {
         limiter_(config.member.node_id, config.hash_key, state_, store_, policy_.get_rules(),
                  loopback_),
         flow_log_(agent_, store_, peers_, connection_events_, config.read_unix_time_ms),
-        copy_requester_(state_, store_, peers_, config.copy_window_entry_count) {
+        copy_requester_(state_, store_, peers_, backlog_.get_queue_delay(), config.entry_scale),
+        copy_sender_(state_, store_, peers_, policy_.get_rules(), reporter_, flow_log_,
+                     config.entry_scale),
+        releaser_(state_, store_, peers_, replicator_, policy_.get_rules(), config.entry_scale) {
     if (config.uses_background_threads) {
       admission_.get_challenger().prefault_large_history(config.member.record_limit);
     }
@@ -91,6 +94,7 @@ class ServiceCard::Implementation final : public MemberAgent::Listener {
     assignment_applier_.apply_change(change, now);
     flow_log_.handle_state_change(change);
     if (!change.partitions.empty()) {
+      copy_requester_.handle_state_change(agent_.get_config().node_id);
       output_commit_.handle_assignment_change(state_);
       executor_.schedule_full_retry();
       executor_.redirect_fragments(change.partitions);
@@ -407,10 +411,10 @@ class ServiceCard::Implementation final : public MemberAgent::Listener {
   TableResizer resizer_{store_, agent_.get_config().weight};
   ProgressReporter reporter_{agent_, store_};
   CopyRequester copy_requester_;
-  CopySender copy_sender_{state_, store_, peers_, policy_.get_rules(), reporter_, flow_log_};
+  CopySender copy_sender_;
   PromotionSweeper promotion_sweeper_{store_};
   LeaseFences fences_{state_, store_, peers_, promotion_sweeper_};
-  PartitionReleaser releaser_{state_, store_, peers_, replicator_, policy_.get_rules()};
+  PartitionReleaser releaser_;
   AssignmentApplier assignment_applier_{agent_,          store_,    peers_,
                                         replicator_,     fences_,   promotion_sweeper_,
                                         copy_requester_, releaser_, reporter_};

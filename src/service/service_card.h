@@ -17,8 +17,8 @@ struct ServiceCardConfig {
   HashKey hash_key{};
   /// Whether page faults and policy compilation run on other threads. False in simulations.
   bool uses_background_threads = false;
-  /// The requested entries in flight. Writes queue behind them, for under a millisecond.
-  std::size_t copy_window_entry_count = 8192;
+  /// The limits on copies count each entry as this many. A simulation scales its cluster with it.
+  std::uint32_t entry_scale = 1;
   std::shared_ptr<CpuMeter> cpu_meter = std::make_shared<CpuMeter>();
   /// Only for the flow log's times and schedule.
   std::function<std::int64_t()> read_unix_time_ms = [] { return 0; };

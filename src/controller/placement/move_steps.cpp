@@ -60,17 +60,14 @@ class MovePlanner {
         summary_(summary),
         builder_(builder) {}
 
+  /// A saturated card has little time for copies, so all senders get a backfill before one gets
+  /// many.
   void add_steps(const boost::dynamic_bitset<>& moving_partitions, double gain_limit_factor = 1) {
     gain_limit_factor_ = gain_limit_factor;
-    for (std::size_t index = moving_partitions.find_first(); index < moving_partitions.size();) {
-      const auto partition = static_cast<PartitionId>(index);
-      const AssignmentRun& run = state_.get_assignments().get_run(partition);
-      const TargetRun& target = targets_.get_runs({partition, partition + 1}).front();
-      const PartitionRange range{partition, std::min(run.range.end, target.range.end)};
-      // The partitions of a target run start their moves in order, so the rest would be refused
-      // too.
-      const bool has_capacity = add_next_step(range, run.assignment, target);
-      index = moving_partitions.find_next((has_capacity ? range.end : target.range.end) - 1);
+    for (const std::uint64_t record_count :
+         {kMaxBackfillRecordCount / summary_.usage_by_node.size(), UINT64_MAX}) {
+      max_sender_record_count_ = record_count;
+      add_steps_in_ring_order(moving_partitions);
     }
   }
 
@@ -86,6 +83,19 @@ class MovePlanner {
   }
 
  private:
+  void add_steps_in_ring_order(const boost::dynamic_bitset<>& moving_partitions) {
+    for (std::size_t index = moving_partitions.find_first(); index < moving_partitions.size();) {
+      const auto partition = static_cast<PartitionId>(index);
+      const AssignmentRun& run = state_.get_assignments().get_run(partition);
+      const TargetRun& target = targets_.get_runs({partition, partition + 1}).front();
+      const PartitionRange range{partition, std::min(run.range.end, target.range.end)};
+      // The partitions of a target run start their moves in order, so the rest would be refused
+      // too.
+      const bool has_capacity = add_next_step(range, run.assignment, target);
+      index = moving_partitions.find_next((has_capacity ? range.end : target.range.end) - 1);
+    }
+  }
+
   /// Returns false if a pacing limit on backfills has been reached. A gain limit does not count:
   /// later partitions of the target run may need its other card first.
   bool add_next_step(PartitionRange range, const Assignment& assignment, const TargetRun& target) {
@@ -201,6 +211,7 @@ class MovePlanner {
 
   bool reserve_backfill(CardUsage& sender, CardUsage& receiver) {
     if (sender.backfill_count >= scale_limit(state_.get_settings().max_open_backfills, sender) ||
+        estimate_record_count(sender.backfill_count) > max_sender_record_count_ ||
         estimate_record_count(receiver.incoming_backfill_count) >= kMaxBackfillRecordCount ||
         backfill_budget_-- <= 0) {
       return false;
@@ -229,6 +240,7 @@ class MovePlanner {
   std::int64_t backfill_budget_ = compute_backfill_budget(state_, summary_);
   std::uint64_t connection_count_ = peers_.count_connections();
   double gain_limit_factor_ = 1;
+  std::uint64_t max_sender_record_count_ = 0;
   bool has_deferred_gain_ = false;
   bool has_paced_step_ = false;
   bool allows_excess_ = false;

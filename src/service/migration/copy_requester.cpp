@@ -1,10 +1,33 @@
 #include "service/migration/copy_requester.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "service/partition/progress_reporter.h"
 
 namespace flowring {
+namespace {
+
+/// The requested entries in flight. Writes queue behind them, for under a millisecond.
+constexpr std::size_t kWindowEntryCount = 8192;
+/// A card that owns no partition yet has so much wider a window, to copy from many busy cards at
+/// once.
+constexpr double kFirstWindowFactor = 10;
+
+/// Returns the fraction of the partitions that the service card `node_id` owns when all are up.
+double compute_fair_share(std::span<const Member> members, NodeId node_id) {
+  double weight = 0;
+  double total_weight = 0;
+  for (const Member& member : members) {
+    if (member.role == MemberRole::kServiceCard && member.state != MemberState::kDead) {
+      weight += member.node_id == node_id ? member.weight : 0;
+      total_weight += member.weight;
+    }
+  }
+  return weight == 0 ? 0 : weight / total_weight;
+}
+
+}  // namespace
 
 void CopyRequester::add_partition(const Partition& partition) {
   // A partition with one complete copy goes ahead of planned moves.
@@ -31,7 +54,27 @@ void CopyRequester::handle_complete_copy(const Partition& partition) {
   RequestQueue& queue = get_queue(partition);
   queue.has_progress = true;
   queue.entry_count = partition.get_copy().get_entry_count();
-  queue.window = std::clamp(window_entry_count_ / (queue.entry_count + 1), kMinWindow, kMaxWindow);
+  queue.window = std::clamp(kWindowEntryCount / entry_scale_ / (queue.entry_count + 1), kMinWindow,
+                            kMaxWindow);
+}
+
+// A card has the time of the partitions that it has yet to own, even while packets queue elsewhere.
+void CopyRequester::handle_state_change(NodeId node_id) {
+  if (unrequested_count_ == 0) {
+    return;
+  }
+  const double expected_count =
+      store_.get_partition_count() * compute_fair_share(state_.get_members(), node_id);
+  const double owned_fraction =
+      std::min(store_.get_owned_partition_count() / std::max(expected_count, 1.0), 1.0);
+  const auto interpolate_percent = [&](int CpuShare::*percent) {
+    return static_cast<int>(
+        std::lerp(cpu_shares::kFirstCopy.*percent, cpu_shares::kCopy.*percent, owned_fraction));
+  };
+  spare_window_factor_ =
+      static_cast<std::size_t>(std::ceil(std::lerp(kFirstWindowFactor, 1, owned_fraction)));
+  spare_share_ = {interpolate_percent(&CpuShare::guaranteed_percent),
+                  interpolate_percent(&CpuShare::limit_percent)};
 }
 
 TimePoint CopyRequester::advance_windows(TimePoint now) {
@@ -57,9 +100,14 @@ void CopyRequester::advance_window(RequestQueue& queue, TimePoint now) {
   queue.network_pacer.advance_time(now);
 }
 
-bool CopyRequester::can_request(const RequestQueue& queue) const {
-  return !queue.unrequested.empty() && queue.requested.size() < queue.window &&
-         queue.network_pacer.may_copy() &&
+bool CopyRequester::can_request(const RequestQueue& queue, TimePoint now) const {
+  if (queue.unrequested.empty()) {
+    return false;
+  }
+  const std::size_t window = has_spare_time(queue, now)
+                                 ? std::min(spare_window_factor_ * queue.window, kMaxWindow)
+                                 : queue.window;
+  return queue.requested.size() < window && queue.network_pacer.may_copy() &&
          store_.get_resident_headroom() >= kMinHeadroomForBackfill;
 }
 
@@ -72,7 +120,7 @@ std::uint32_t CopyRequester::estimate_entry_count(const RequestQueue& queue) con
 
 StepWork CopyRequester::run_step(std::uint32_t /*entry_limit*/, TimePoint now) {
   RequestQueue& queue =
-      backfills_.unrequested.empty() || can_request(merges_) ? merges_ : backfills_;
+      backfills_.unrequested.empty() || can_request(merges_, now) ? merges_ : backfills_;
   const PendingCopy pending = queue.unrequested.front();
   queue.unrequested.pop_front();
   --unrequested_count_;
@@ -84,7 +132,7 @@ StepWork CopyRequester::run_step(std::uint32_t /*entry_limit*/, TimePoint now) {
   const std::uint32_t entry_count = estimate_entry_count(queue);
   if (partition->get_role() != PartitionRole::kOwner) {  // Packets wait for a merge.
     const Assignment& assignment = state_.get_assignment(partition->get_id());
-    queue.network_pacer.record_copy(entry_count,
+    queue.network_pacer.record_copy(entry_count * entry_scale_,
                                     peers_.find_queueing_delay(assignment.owner.holder),
                                     /*is_repair=*/assignment.replicas.size() < 2);
   }

@@ -5,6 +5,7 @@
 #include "service/migration/network_copy_pacer.h"
 #include "service/partition/partition_store.h"
 #include "service/scheduling/background_task.h"
+#include "service/scheduling/queue_delay_monitor.h"
 
 namespace flowring {
 
@@ -15,13 +16,20 @@ namespace flowring {
 class CopyRequester final : public BackgroundTask {
  public:
   CopyRequester(const ClusterState& state, const PartitionStore& store, PeerTable& peers,
-                std::size_t window_entry_count)
-      : state_(state), store_(store), peers_(peers), window_entry_count_(window_entry_count) {}
+                const QueueDelayMonitor& queue_delay, std::uint32_t entry_scale)
+      : state_(state),
+        store_(store),
+        peers_(peers),
+        queue_delay_(queue_delay),
+        entry_scale_(entry_scale) {}
 
   /// Call when an incomplete copy is created, enters a new term or gets new sources.
   void add_partition(const Partition& partition);
   /// Call when an incomplete copy becomes complete.
   void handle_complete_copy(const Partition& partition);
+
+  /// `node_id` is this card.
+  void handle_state_change(NodeId node_id);
 
   /// Advances the windows. Returns the latest time for the next call.
   TimePoint process_timeouts(TimePoint now) {
@@ -32,15 +40,15 @@ class CopyRequester final : public BackgroundTask {
     if (unrequested_count_ == 0) [[likely]] {
       return {};
     }
-    if (can_request(merges_)) {
+    if (can_request(merges_, now)) {
       return {now, &cpu_shares::kMerge};
     }
-    if (!can_request(backfills_)) {
+    if (!can_request(backfills_, now)) {
       return {};
     }
     // A repair starts while the packets of the failover are still queued, so it is spread evenly.
     const bool is_repair = backfills_.unrequested.front().is_degraded;
-    return {now, &cpu_shares::kCopy, now,
+    return {now, has_spare_time(backfills_, now) ? &spare_share_ : &cpu_shares::kCopy, now,
             is_repair ? repair_partition_count_ * estimate_entry_count(backfills_) : 0};
   }
   /// Requests one partition.
@@ -79,7 +87,13 @@ class CopyRequester final : public BackgroundTask {
   }
   TimePoint advance_windows(TimePoint now);
   void advance_window(RequestQueue& queue, TimePoint now);
-  bool can_request(const RequestQueue& queue) const;
+  /// Returns true if the next request of `queue`, which has one, is planned, and may use the time
+  /// of the partitions that this card has yet to own.
+  bool has_spare_time(const RequestQueue& queue, TimePoint now) const {
+    return &queue == &backfills_ && !queue.unrequested.front().is_degraded &&
+           !queue_delay_.has_long_queue(now);
+  }
+  bool can_request(const RequestQueue& queue, TimePoint now) const;
   std::uint32_t estimate_entry_count(const RequestQueue& queue) const;
   /// Returns nullptr if the copy no longer needs the request.
   const Partition* find_incomplete_partition(const PendingCopy& pending) const;
@@ -88,7 +102,12 @@ class CopyRequester final : public BackgroundTask {
   const ClusterState& state_;
   const PartitionStore& store_;
   PeerTable& peers_;
-  std::size_t window_entry_count_;
+  const QueueDelayMonitor& queue_delay_;
+  /// See ServiceCardConfig.
+  std::uint32_t entry_scale_;
+  /// These apply while has_spare_time().
+  std::size_t spare_window_factor_ = 1;
+  CpuShare spare_share_ = cpu_shares::kCopy;
   /// Of both queues.
   std::size_t unrequested_count_ = 0;
   /// The degraded partitions since `backfills_` last had none.

@@ -90,7 +90,7 @@ std::uint32_t CopySender::send_backfill(CopyRequest& request, std::uint32_t entr
   copied_record_count_ += partition.get_record_counts().live_count;
   unacknowledged_backfills_.push_back(request);
   network_ready_time_ =
-      now + compute_congestion_pause(partition.get_copy().get_entry_count(),
+      now + compute_congestion_pause(partition.get_copy().get_entry_count() * entry_scale_,
                                      peers_.find_queueing_delay(request.requester));
   return entry_count;
 }

@@ -17,13 +17,15 @@ namespace flowring {
 class CopySender final : public BackgroundTask {
  public:
   CopySender(const ClusterState& state, PartitionStore& store, PeerTable& peers,
-             const TrackerRules& rules, ProgressReporter& reporter, FlowLog& flow_log)
+             const TrackerRules& rules, ProgressReporter& reporter, FlowLog& flow_log,
+             std::uint32_t entry_scale)
       : state_(state),
         store_(store),
         peers_(peers),
         rules_(rules),
         reporter_(reporter),
-        flow_log_(flow_log) {}
+        flow_log_(flow_log),
+        entry_scale_(entry_scale) {}
 
   /// `item` is a kBackfillRequest or a kMergeRequest. Merges and repairs go ahead of all planned
   /// backfills, including one that has started.
@@ -85,6 +87,8 @@ class CopySender final : public BackgroundTask {
   const TrackerRules& rules_;
   ProgressReporter& reporter_;
   FlowLog& flow_log_;
+  /// See ServiceCardConfig.
+  std::uint32_t entry_scale_;
   /// The urgent requests come first.
   std::deque<CopyRequest> requests_;
   /// Requests that wait for a fence to end or for the owner to become complete.

@@ -48,7 +48,7 @@ StepWork PartitionReleaser::run_step(std::uint32_t entry_limit, TimePoint now) {
       partition->get_copy().visit_next_entries(release.cursor, entry_limit, send_if_changed);
   const auto sent_count =
       static_cast<std::uint32_t>(peers_.get_sent_item_count() - first_item_count);
-  network_pacer_.record_copy(sent_count, peers_.find_queueing_delay(peer.node_id));
+  network_pacer_.record_copy(sent_count * entry_scale_, peers_.find_queueing_delay(peer.node_id));
   if (release.cursor.is_at_end()) {
     header.type = ItemType::kRelease;
     peers_.send_item(peer, header);

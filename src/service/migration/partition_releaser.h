@@ -14,8 +14,14 @@ namespace flowring {
 class PartitionReleaser final : public BackgroundTask {
  public:
   PartitionReleaser(const ClusterState& state, PartitionStore& store, PeerTable& peers,
-                    const Replicator& replicator, const TrackerRules& rules)
-      : state_(state), store_(store), peers_(peers), replicator_(replicator), rules_(rules) {}
+                    const Replicator& replicator, const TrackerRules& rules,
+                    std::uint32_t entry_scale)
+      : state_(state),
+        store_(store),
+        peers_(peers),
+        replicator_(replicator),
+        rules_(rules),
+        entry_scale_(entry_scale) {}
 
   /// Call when a partition enters PartitionRole::kReleasing.
   void add_partition(PartitionId id, RingVersion term) {
@@ -54,6 +60,8 @@ class PartitionReleaser final : public BackgroundTask {
   PeerTable& peers_;
   const Replicator& replicator_;
   const TrackerRules& rules_;
+  /// See ServiceCardConfig.
+  std::uint32_t entry_scale_;
   NetworkCopyPacer network_pacer_;
   std::vector<Release> unacknowledged_releases_;
   std::deque<Release> started_releases_;

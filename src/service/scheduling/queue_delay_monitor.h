@@ -28,6 +28,8 @@ class QueueDelayMonitor {
     if (std::popcount(delayed_cycle_mask_) >= kMinDelayedCycleCount) {
       record_standing_queue(now);
     }
+    long_delay_time_ =
+        age - baseline > kLongDelay + kJitterFactor * baseline ? now : long_delay_time_;
     batch_time_ = now;
     return age - baseline;
   }
@@ -43,11 +45,14 @@ class QueueDelayMonitor {
   }
 
   bool are_packets_delayed(TimePoint now) const { return now < queue_time_ + kSignalTimeout; }
+  /// Returns true if they queue at this card itself, for longer than a shared core explains.
+  bool has_long_queue(TimePoint now) const { return now < long_delay_time_ + kSignalTimeout; }
   bool has_traffic(TimePoint now) const { return now < batch_time_ + kSignalTimeout; }
 
  private:
   /// Background work yields to packets that queue for longer than this and the link's jitter.
   static constexpr Duration kYieldDelay = std::chrono::milliseconds(1);
+  static constexpr Duration kLongDelay = std::chrono::milliseconds(5);
   /// The jitter of a link, relative to its baseline.
   static constexpr int kJitterFactor = 2;
   /// Of the last 16 cycles.
@@ -62,6 +67,7 @@ class QueueDelayMonitor {
   boost::unordered_flat_map<NodeId, Duration> baselines_;
   std::uint16_t delayed_cycle_mask_ = 0;
   TimePoint queue_time_ = TimePoint::min();
+  TimePoint long_delay_time_ = TimePoint::min();
   TimePoint batch_time_ = TimePoint::min();
 };
 

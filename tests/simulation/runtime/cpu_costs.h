@@ -24,7 +24,7 @@ struct CpuCosts {
   Duration table_entry{};
   /// A cycle reads no further data message once it has this many bytes.
   std::size_t cycle_byte_budget = SIZE_MAX;
-  /// A record counts as this many in the controller's limits on moves, and in the copy window.
+  /// A record counts as this many in the controller's limits on moves, and in a card's on copies.
   std::uint32_t record_scale = 1;
 };
 

@@ -94,7 +94,7 @@ class CardProcess final : public MemberProcess {
                               [[maybe_unused]] std::uint32_t record_scale) {
     CardConfig config{get_config(), hash_key};
     if constexpr (std::is_same_v<Card, ServiceCard>) {
-      config.copy_window_entry_count /= record_scale;
+      config.entry_scale = record_scale;
       config.read_unix_time_ms = [this] {
         return environment_.get_time().time_since_epoch() / 1ms;
       };

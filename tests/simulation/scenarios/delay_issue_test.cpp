@@ -1,5 +1,5 @@
-// Known delays at about 70% of the peak rate, or 60% for the removals on loaded links. See
-// journal/bug-rebalance-exceeds-delay-limit.md and journal/bug-failover-exceeds-delay-limit.md.
+// Delays at about 70% of the peak rate, or 60% for the removals on loaded links. See
+// journal/joining-card-speed.md and journal/failover-at-peak.md.
 
 #include "simulation/scenarios/loaded_scenario.h"
 #include "support/known_issue.h"
@@ -72,12 +72,11 @@ TEST_F(DelayIssueTest, removal_on_loaded_links_delays_saved_packets_by_at_most_5
     remove_card_on_loaded_links(2e6, 1000, 5s);
     return take_report().max_saved_delay <= 50ms;
   });
-  EXPECT_KNOWN_ISSUE(EXPECT_TRUE(is_within_limit));
+  EXPECT_TRUE(is_within_limit);
 }
 
 TEST_F(DelayIssueTest, removal_on_loaded_links_takes_at_most_5_s) {
-  const bool is_removed = remove_card_on_loaded_links(2e6, 4000, 5s);
-  EXPECT_KNOWN_ISSUE(EXPECT_TRUE(is_removed));
+  EXPECT_TRUE(remove_card_on_loaded_links(2e6, 4000, 5s));
 }
 
 TEST_F(DelayIssueTest, pause_of_one_of_four_cards_delays_saved_packets_by_at_most_50_ms) {

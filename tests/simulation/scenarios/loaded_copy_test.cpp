@@ -17,14 +17,19 @@ class LoadedCopyTest : public LoadedScenario {
     start_load(config, load_fraction, kConnectionsPerCard * config.service_card_count);
   }
 
-  void check_rebalance(const AdminCommand& command) {
+  /// Returns the duration of `command`.
+  Duration run_rebalance(const AdminCommand& command) {
     const TimePoint start_time = environment_.get_time();
     std::optional<AdminResult> result;
     loaded_->cluster.submit_command(command, [&](const AdminResult& value) { result = value; });
-    ASSERT_TRUE(environment_.run_until([&] { return result.has_value(); }, 60s));
+    EXPECT_TRUE(environment_.run_until([&] { return result.has_value(); }, 60s));
     const Duration duration = environment_.get_time() - start_time;
     fmt::print("rebalance={} ms, max_pause={} us, ", duration / 1ms, find_max_pause() / 1us);
-    EXPECT_LE(duration, 5s);
+    return duration;
+  }
+
+  void check_rebalance(const AdminCommand& command) {
+    EXPECT_LE(run_rebalance(command), 5s);
     EXPECT_LE(find_max_pause(), 5ms);
     EXPECT_EQ(check_saved_packets(50ms).failed_connection_count, 0);
     EXPECT_THAT(get_suspected_ids(), testing::IsEmpty());
@@ -74,6 +79,17 @@ TEST_F(LoadedCopyTest, repair_takes_at_most_2_s_and_delays_packets_by_at_most_25
   start_dense_load();
   EXPECT_LE(crash_and_repair(), 2s);
   EXPECT_EQ(check_saved_packets(25ms).failed_connection_count, 0);
+}
+
+TEST_F(LoadedCopyTest, overloaded_cluster_adds_a_card_within_5_s_at_90_percent_of_its_peak_rate) {
+  start_dense_load(2);
+  Cluster& cluster = loaded_->cluster;
+  const CardId card_id = cluster.add_member(MemberRole::kServiceCard).get_config().card_id;
+  const Duration duration = run_rebalance(WaitUntilBalancedCommand{{card_id}});
+  EXPECT_LE(duration, 5s);
+  EXPECT_GE(static_cast<double>(take_report().accepted_packet_count) / to_seconds(duration),
+            0.9 * peak_rate_);
+  EXPECT_THAT(get_suspected_ids(), testing::IsEmpty());
 }
 
 TEST_F(LoadedCopyTest, overloaded_cluster_repairs_at_90_percent_of_its_peak_rate) {
