@@ -12,7 +12,7 @@ from pathlib import Path
 
 from driver.benchmark import Options
 from driver.comparison import CASES, compare_builds
-from driver.disturbances import FAILURE_KINDS, LAYOUTS
+from driver.disturbances import EMBEDDED_LAYOUTS, FAILURE_KINDS, LAYOUTS
 from driver.flood import FAULTS, FLOOD_KINDS, FLOOD_NAMES
 from driver.local_cluster import BenchmarkError
 from driver.targets import TARGETS
@@ -78,7 +78,7 @@ def create_parser() -> argparse.ArgumentParser:
                  help="of single-faults, workloads, T13 and compare: selects runs by their names")
     add_argument = parser.add_argument_group("T6 and T7").add_argument
     add_argument("--layout", dest="layout_name", choices=LAYOUTS,
-                 help="default: chassis for T6, dedicated for T7")
+                 help="default: chassis for T6, dedicated for T7; large is the table of T15")
     add_argument("--events", dest="event_count", type=int, default=20,
                  help="of each kind (default: 20)")
     add_argument("--roles", nargs="+", choices=CARD_ROLES, default=CARD_ROLES,
@@ -106,6 +106,8 @@ def main() -> int:
         parser.error(f"BUILD and --repeats are for compare, not for {target_name}")
     if target_name == "compare" and output_file:
         parser.error("compare has no --output")
+    if arguments["layout_name"] in EMBEDDED_LAYOUTS:
+        arguments["embedded_worker_count"] = arguments["embedded_worker_count"] or 0
     if arguments["embedded_worker_count"] is not None:
         arguments["roles"] = ["service"]  # No standalone interface card has packets.
     # SystemExit unwinds the stack, which stops the cluster.

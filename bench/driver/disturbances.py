@@ -12,17 +12,18 @@ from functools import partial
 from itertools import pairwise
 
 from faults.convergence import wait_for_stable_ring
-from faults.deployment import Deployment, JsonObject, Process
+from faults.deployment import Deployment, Host, JsonObject, Process
 from faults.injection import FAULTS
 
 from .benchmark import Benchmark, Load, Options, Result
 from .controller_log import ControllerLog
 from .fault_run import start_loaded_cluster
-from .layout import CHASSIS, DEDICATED
+from .layout import BALANCED_EMBEDDED, CHASSIS, DEDICATED, LARGE_EMBEDDED
 from .measurement import Measurement
 from .transfer_pauses import TransferPauses
 
-LAYOUTS = {"chassis": CHASSIS, "dedicated": DEDICATED}
+EMBEDDED_LAYOUTS = {"embedded": BALANCED_EMBEDDED, "large": LARGE_EMBEDDED}
+LAYOUTS = {"chassis": CHASSIS, "dedicated": DEDICATED, **EMBEDDED_LAYOUTS}
 FAILURE_KINDS = ("crash", "pause", "isolation")
 PEAK_LOAD = Load(duration_s=4, warm_up_s=6)
 PEAK_FRACTION = 0.7
@@ -51,13 +52,16 @@ class Event:
 
 class EventRecorder:
     def __init__(self, deployment: Deployment, seed: int, interval_s: float,
-                 is_closed_loop: bool) -> None:
+                 is_closed_loop: bool, has_free_core: bool) -> None:
         self.deployment = deployment
         self.is_closed_loop = is_closed_loop
+        self.has_free_core = has_free_core
         self.random = random.Random(seed)
         self.interval_s = interval_s
         self.log = ControllerLog(deployment)
         self.events: list[Event] = []
+        # Of each added service card: the records that changed their owner, over its share.
+        self.moved_shares: list[float] = []
         self.failure_counts: Counter[str] = Counter()
         self.transfer_pauses = TransferPauses(deployment.get_status())
 
@@ -76,17 +80,33 @@ class EventRecorder:
         if role == "service-card":
             self.transfer_pauses.record_status(self.deployment.get_status())
 
-    def add_and_remove_card(self, role: str) -> None:
-        host = self.random.choice(self.deployment.hosts)
+    def add_card(self, role: str, host: Host) -> int:
+        """Returns the id of the new card."""
         start_ns = time.monotonic_ns()
         result = host.run_json("card", "add", f"--role={role.removesuffix('-card')}")
         self.finish_event(f"{role} addition", start_ns)
         self.record_transfer_pauses(role)
+        if role == "service-card":
+            card_count = len(self.deployment.list_processes(role))
+            self.moved_shares.append(result["moved_record_fraction"] * card_count)
+        return int(result["id"])
+
+    def remove_card(self, role: str, host: Host, card_id: int) -> None:
         start_ns = time.monotonic_ns()
-        # Removing the same card restores the layout's assignment of cards to CPUs.
-        host.run_command("card", "remove", result["id"])
+        host.run_command("card", "remove", card_id)
         self.finish_event(f"{role} removal", start_ns)
         self.record_transfer_pauses(role)
+
+    def add_and_remove_card(self, role: str) -> None:
+        """Restores the layout's assignment of cards to CPUs. Where no core is left for another
+        card, the removal comes first, and the new card takes that core."""
+        if self.has_free_core:
+            host = self.random.choice(self.deployment.hosts)
+            self.remove_card(role, host, self.add_card(role, host))
+        else:
+            card = self.choose_card(role)
+            self.remove_card(role, card.host, card.id)
+            self.add_card(role, card.host)
 
     def choose_card(self, role: str) -> Process:
         """Takes the cards in turn, because one that fails again soon rejoins with a back-off."""
@@ -184,8 +204,8 @@ Action = Callable[[EventRecorder], None]
 
 
 def measure_events(options: Options, actions: list[Action], default_layout_name: str) -> Result:
-    benchmark = Benchmark(options, LAYOUTS[options.layout_name or default_layout_name],
-                          [f"--transport={options.transport}"])
+    layout = LAYOUTS[options.layout_name or default_layout_name]
+    benchmark = Benchmark(options, layout, [f"--transport={options.transport}"])
     rate = options.rate or PEAK_FRACTION * benchmark.measure_load(PEAK_LOAD).packet_rate
     duration_s = options.duration_s or max(EVENT_BUDGET_S * options.event_count * len(actions),
                                            MIN_INTERVAL_S * MAX_TIMELINE_LENGTH)
@@ -196,7 +216,8 @@ def measure_events(options: Options, actions: list[Action], default_layout_name:
                  f"--warm-up={warm_up_s}", f"--timeline-interval={interval_s}"]
     with start_loaded_cluster(benchmark, arguments) as (deployment, traffic):
         leave_client_cpus(deployment)
-        recorder = EventRecorder(deployment, options.seed, interval_s, math.isinf(rate))
+        recorder = EventRecorder(deployment, options.seed, interval_s, math.isinf(rate),
+                                 has_free_core=layout is not DEDICATED)
         start_s = time.monotonic()
         for index in range(options.event_count):
             # The generator ends after `duration_s`, so two rounds of the mean length must fit.
@@ -217,6 +238,11 @@ def measure_events(options: Options, actions: list[Action], default_layout_name:
     print_results(results)
     print_repair_rates(results)
     recorder.transfer_pauses.print_summary()
+    if shares := recorder.moved_shares:
+        print(f"additions moved {min(shares):.2f} to {max(shares):.2f} times their share of "
+              f"{status['connection_count'] / 1e6:.0f} M records")
+    if options.is_full:
+        benchmark.measure_echo_p99()
     disturbed = [result for result in results if result["kind"] not in (UNDISTURBED, SURVIVORS)]
     baseline_ms = max(result["delay_ms"] for result in results if result["kind"] == UNDISTURBED)
     unit = (f"ms worst delay ({baseline_ms:.0f} ms undisturbed), worst duration "

@@ -48,6 +48,9 @@ DEDICATED = Layout(16, 12, 50_000_000, 120_000_000)
 DEDICATED_LARGE = Layout(16, 12, 50_000_000, 350_000_000)
 # Its interface cards are the generator's workers.
 EMBEDDED = Layout(16, 14, 150_000_000, 320_000_000)
+# The split with the highest peak, and the same with a table that fills 128 GiB.
+BALANCED_EMBEDDED = Layout(21, 9, 150_000_000, 320_000_000)
+LARGE_EMBEDDED = Layout(21, 9, 490_000_000, 530_000_000)
 UDP = Layout(8, 4, 25_000_000, 60_000_000)
 
 
