@@ -1,5 +1,7 @@
 # A slow card of two small hosts shed no load (partly open)
 
+In a [new ring with even successors](failover-at-peak.md), each of the 5 + 4 cards sheds some load, and its test passes. Rings that have grown to 5 + 4 were not tried.
+
 **Found by** a check of the load shifts on 28 layouts.
 
 **How it showed.** With 4 + 4, 5 + 4 or 4 + 2 + 2 service cards, a card at half speed kept all its records. It was failed over once packets kept waiting for it.

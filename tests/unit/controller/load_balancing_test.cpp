@@ -6,7 +6,6 @@
 #include "controller/admin/hot_connections.h"
 #include "controller/placement/load_monitor.h"
 #include "ring/balance.h"
-#include "support/known_issue.h"
 #include "unit/controller/cluster_fixture.h"
 
 namespace flowring {
@@ -241,9 +240,8 @@ TEST_P(LoadBalancingTest, slow_card_of_two_unequal_hosts_sheds_load) {
   max_held_excess_ = 0.131;  // Host separation needs it.
   mean_utilization_ = 0.45;
   start_cluster(9);
-  slowdowns_[3] = 2;
-  const int shift_count = run_for(30s);
-  EXPECT_KNOWN_ISSUE(EXPECT_GT(shift_count, 0));
+  slowdowns_[GetParam() % 9] = 2;
+  EXPECT_GT(run_for(30s), 0);
 }
 
 TEST_P(LoadBalancingTest, without_min_slowdown_only_packets_are_balanced) {
