@@ -25,7 +25,7 @@ The loaded simulator, with 12 + 6 cards:
 | **10, 200%, 45%** | 4.2 | 1.7 | 2.8 |
 
 The first real version had no feedback from the card's own queue. The chassis took 6.1 s, but a returning card with 48 M records stored entries for 56% of its time, queued packets for 111 ms, and was failed over as slow.
-With the wide window alone left on, a simulated card at a tenth of its speed was too.
+With the wide window alone left on, a simulated card at a tenth of its speed was too. So were the new cards of a simulated host behind 40 ms of latency, which is why copies between hosts keep the usual window and share.
 
 ## Additions copied 1.8 times their share
 

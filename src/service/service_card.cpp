@@ -43,7 +43,7 @@ class ServiceCard::Implementation final : public MemberAgent::Listener {
         limiter_(config.member.node_id, config.hash_key, state_, store_, policy_.get_rules(),
                  loopback_),
         flow_log_(agent_, store_, peers_, connection_events_, config.read_unix_time_ms),
-        copy_requester_(state_, store_, peers_, backlog_.get_queue_delay(), config.entry_scale),
+        copy_requester_(agent_, store_, peers_, backlog_.get_queue_delay(), config.entry_scale),
         copy_sender_(state_, store_, peers_, policy_.get_rules(), reporter_, flow_log_,
                      config.entry_scale),
         releaser_(state_, store_, peers_, replicator_, policy_.get_rules(), config.entry_scale) {
@@ -94,7 +94,7 @@ class ServiceCard::Implementation final : public MemberAgent::Listener {
     assignment_applier_.apply_change(change, now);
     flow_log_.handle_state_change(change);
     if (!change.partitions.empty()) {
-      copy_requester_.handle_state_change(agent_.get_config().node_id);
+      copy_requester_.update_spare_share();
       output_commit_.handle_assignment_change(state_);
       executor_.schedule_full_retry();
       executor_.redirect_fragments(change.partitions);

@@ -31,7 +31,10 @@ double compute_fair_share(std::span<const Member> members, NodeId node_id) {
 
 void CopyRequester::add_partition(const Partition& partition) {
   // A partition with one complete copy goes ahead of planned moves.
-  const bool is_degraded = state_.get_assignment(partition.get_id()).replicas.size() < 2;
+  const Assignment& assignment = state_.get_assignment(partition.get_id());
+  const bool is_degraded = assignment.replicas.size() < 2;
+  const Member* owner = state_.find_member(assignment.owner.holder);
+  const bool is_local = owner != nullptr && owner->address.host == config_.address.host;
   RequestQueue& queue = get_queue(partition);
   if (queue.unrequested.empty()) {
     queue.window = kMinWindow;
@@ -47,6 +50,7 @@ void CopyRequester::add_partition(const Partition& partition) {
                             partition.get_copy().created_version,
                             partition.get_copy().covers_from,
                             is_degraded,
+                            &queue == &backfills_ && !is_degraded && is_local,
                             {}});
 }
 
@@ -59,12 +63,12 @@ void CopyRequester::handle_complete_copy(const Partition& partition) {
 }
 
 // A card has the time of the partitions that it has yet to own, even while packets queue elsewhere.
-void CopyRequester::handle_state_change(NodeId node_id) {
+void CopyRequester::update_spare_share() {
   if (unrequested_count_ == 0) {
     return;
   }
   const double expected_count =
-      store_.get_partition_count() * compute_fair_share(state_.get_members(), node_id);
+      store_.get_partition_count() * compute_fair_share(state_.get_members(), config_.node_id);
   const double owned_fraction =
       std::min(store_.get_owned_partition_count() / std::max(expected_count, 1.0), 1.0);
   const auto interpolate_percent = [&](int CpuShare::*percent) {

@@ -15,9 +15,10 @@ namespace flowring {
 /// The receiver sets the pace, because a joining card is filled by many owners at once.
 class CopyRequester final : public BackgroundTask {
  public:
-  CopyRequester(const ClusterState& state, const PartitionStore& store, PeerTable& peers,
+  CopyRequester(const MemberAgent& agent, const PartitionStore& store, PeerTable& peers,
                 const QueueDelayMonitor& queue_delay, std::uint32_t entry_scale)
-      : state_(state),
+      : config_(agent.get_config()),
+        state_(agent.get_state()),
         store_(store),
         peers_(peers),
         queue_delay_(queue_delay),
@@ -28,8 +29,8 @@ class CopyRequester final : public BackgroundTask {
   /// Call when an incomplete copy becomes complete.
   void handle_complete_copy(const Partition& partition);
 
-  /// `node_id` is this card.
-  void handle_state_change(NodeId node_id);
+  /// Call after the assignments have changed.
+  void update_spare_share();
 
   /// Advances the windows. Returns the latest time for the next call.
   TimePoint process_timeouts(TimePoint now) {
@@ -63,6 +64,8 @@ class CopyRequester final : public BackgroundTask {
     RingVersion covers_from;
     /// The partition has only one complete copy.
     bool is_degraded;
+    /// It is a planned backfill from this host. Between hosts, a wider window would fill the links.
+    bool may_use_spare_time;
     TimePoint request_time;
   };
 
@@ -87,11 +90,10 @@ class CopyRequester final : public BackgroundTask {
   }
   TimePoint advance_windows(TimePoint now);
   void advance_window(RequestQueue& queue, TimePoint now);
-  /// Returns true if the next request of `queue`, which has one, is planned, and may use the time
-  /// of the partitions that this card has yet to own.
+  /// Returns true if the next request of `queue`, which has one, may use the time of the partitions
+  /// that this card has yet to own.
   bool has_spare_time(const RequestQueue& queue, TimePoint now) const {
-    return &queue == &backfills_ && !queue.unrequested.front().is_degraded &&
-           !queue_delay_.has_long_queue(now);
+    return queue.unrequested.front().may_use_spare_time && !queue_delay_.has_long_queue(now);
   }
   bool can_request(const RequestQueue& queue, TimePoint now) const;
   std::uint32_t estimate_entry_count(const RequestQueue& queue) const;
@@ -99,6 +101,7 @@ class CopyRequester final : public BackgroundTask {
   const Partition* find_incomplete_partition(const PendingCopy& pending) const;
   void request_entries(const Partition& partition);
 
+  const MemberConfig& config_;
   const ClusterState& state_;
   const PartitionStore& store_;
   PeerTable& peers_;
