@@ -26,3 +26,19 @@ Wrong guesses:
 - Load shifts during the opening. The run with the timeouts had none.
 - That every held request should lengthen the next step. After a pause, the simulated successors then ran thousands in one cycle, lost their leases, and held still more: 360 ms in place of 60.
   Requests that wait for a lease need no longer step, because the next request of their partition runs them.
+
+## Results
+
+Two more runs on new guests opened 490 M connections each, on memory that the host had yet to back. **Neither timed out a packet, but they refused 49,164 and 27,405 new connections, so neither counts.** The first had only the first two changes.
+
+| | First | Second, with 63 s of CPU time withheld by the host |
+|---|---|---|
+| Worst delay while opening, ms | 533 | 452 |
+| Lag of the slowest card's streams, ms | 400 | 24 |
+| Cards failed over as slow, while opening and afterwards | 0, 2 | 4, 0 |
+| Addition in the closed loop: s, shares moved, worst delay in ms | 21.0, 1.80, 456 | 19.4, 0.98, 106 |
+| Crash: s, worst delay in ms | 4.9, 80 | 4.0, 107 |
+
+The streams' budget moved the backlog to the requests, where the detector sees it. In the second run the slowest card had 35% of its core, because both of its threads had urgent pages. It decided 0.5 M packets a second, and the nine workers' windows
+of 147,000 packets then take the 250 ms from which [new connections are refused](closed-loop-refusals.md). So the generator exceeded the manual's limit on windows. An embedded worker now opens with 4,096 packets in flight in place of 16,384.
+That changes the load, not the cards: another client with such windows is still refused. **It was not run at full size.**

@@ -18,6 +18,8 @@ constexpr std::uint32_t kClosedLoopWindowSize = 1U << 14U;
 /// card does not fill the window at once. More would let a slow card's queue cause refusals.
 constexpr Duration kClosedLoopWindowTime = 1ms;
 constexpr std::uint32_t kMaxClosedLoopWindowSize = 1U << 16U;
+/// Embedded workers are many, and all their windows queue at a card that is faulting in its tables.
+constexpr std::uint32_t kEmbeddedOpeningWindowSize = 1U << 12U;
 constexpr std::uint32_t kOpenLoopWindowSize = 1U << 18U;
 constexpr Duration kProgressInterval = 50ms;
 constexpr Verdict kUnavailableVerdict = make_verdict(Action::kRefused, Reason::kUnavailable);
@@ -85,6 +87,9 @@ class Worker {
       // Half-open connections stay a small part of the table, as they do in real traffic.
       const std::uint64_t session_count = options_.connection_count / options_.worker_count;
       window_size_ = std::min(window_size_, session_count / 32 + PacketBatch::kCapacity);
+      if (options_.is_embedded) {
+        window_size_ = std::min<std::uint64_t>(window_size_, kEmbeddedOpeningWindowSize);
+      }
     }
     burst_size_ = static_cast<std::uint32_t>(
         std::clamp<std::uint64_t>(window_size_ / 8, 1, options_.get_max_burst_size()));

@@ -76,6 +76,19 @@ TEST_F(GeneratorTest, DeliversRequestedRatesWithExactTotals) {
               testing::AllOf(HasSubstr("drop/policy"), HasSubstr("drop/unknown")));
 }
 
+TEST_F(GeneratorTest, EmbeddedWorkerOpensWithASmallWindow) {
+  options.is_embedded = true;
+  options.connection_count = 200'000;
+  std::uint64_t initial_packet_count = 0;
+  cluster.draw_delay = [&, end_time = cluster.now + 100ms]() -> Duration {
+    initial_packet_count += cluster.now < end_time ? 1 : 0;
+    return cluster.now < end_time ? 100ms : 1ms;
+  };
+  ASSERT_EQ(run_workers(), 0) << cluster.messages;
+  EXPECT_GT(initial_packet_count, 3000);
+  EXPECT_LE(initial_packet_count, 4096);
+}
+
 TEST_F(GeneratorTest, RefusedSegmentOfNoConnectionFailsTheRun) {
   options.profile = Profile::kMisses;
   options.connection_count = 0;
