@@ -135,3 +135,30 @@ was up to 9.2% above the mean, against a limit of 10%, but 25% before the flood:
 | 0.1.0 | 241 | 264 | 228 | 204 | 91 | 55 | 314 |
 
 Traffic during a UDP flood and a filtered listing are [slower than in 0.1.0](write-path.md#other-workloads-before-the-instruction-cuts).
+
+## Membership changes and failures of 64717f2
+
+`bench/run.py T6-T7 --warm-up 8` runs on the chassis, and `T7 --warm-up 4` on the dedicated layout, with default settings and SQLite. The load is
+70% of the cluster's own peak, which is measured once, with 150 packets per connection. A cell has the worst and the median delay of 20 events, or 40 returns,
+in ms from a packet's due time. Nothing was lost or refused, except that 0.1.0 refused 265 new connections.
+
+| Event | Limit | Chassis | Dedicated | Dedicated, 0.1.0 |
+|---|---|---|---|---|
+| The load, M packets/s | | 74 | 97 | 82 |
+| None | | 12, 7 | 13, 7 | 21, 3 |
+| A service card is added | 50 | 28, 13 | | |
+| It is removed | 50 | 41, 19 | | |
+| It crashes | 25 | **57**, 21 | **394, 126** | 351, 14 |
+| It pauses | 50 | 41, 33 | **605, 195** | 346, 94 |
+| It returns | 50 | 44, 14 | **709, 118** | 452, 18 |
+| An interface card is added or removed | 50 | 20, 11 | | |
+| It crashes | 25 | 18, 6 | **704**, 5 | 25, 5 |
+| It pauses | 50 | 20, 16 | **648**, 15 | 64, 14 |
+| It returns | 50 | 22, 8 | **702**, 6 | 70, 7 |
+| The handoff's longest pause | 5 | **15** | **9.7** | 7.5 |
+| Until there are two copies again, s | 2 | 1.3 | 1.7 | 2.7 |
+| The longest move, s | 5 | 2.6 | 4.0 | 5.0 |
+
+**A service card's failure in the dedicated layout delays packets longer than in 0.1.0,** at a higher load. Most of each delay is a backlog in the generator, which can last into the
+next events: no round trip exceeded 158 ms, or 20 ms in an interface card's events. During a repair, the peak [misses its target](failover-headroom.md) of 90% of the survivors'.
+Copies yield to packets, so on a saturated chassis a card's return takes up to 50 s.

@@ -27,6 +27,8 @@ The loaded simulator, with 12 + 6 cards:
 The first real version had no feedback from the card's own queue. The chassis took 6.1 s, but a returning card with 48 M records stored entries for 56% of its time, queued packets for 111 ms, and was failed over as slow.
 With the wide window alone left on, a simulated card at a tenth of its speed was too. So were the new cards of a simulated host behind 40 ms of latency, which is why copies between hosts keep the usual window and share.
 
+With that feedback, the saturated chassis needed 6.4 s for an addition and 9.2 s for a return, and kept 99% of its rate. Three quarters of the copies take 2.5 s; the rest have only the usual share.
+
 ## Additions copied 1.8 times their share
 
 The suspicion was load shifts that chase the speeds of virtual CPUs. No traced addition had a shift inside it, and those without a failover moved 0.96 to 1.03 times their share. There were three other causes.
