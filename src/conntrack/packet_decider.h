@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <utility>
 
 #include "conntrack/connection_phase.h"
@@ -132,10 +133,12 @@ class PacketDecider {
   }
 
   /// Applies the policy to a connection's first packet. Returns true if it has created a record.
-  bool admit_connection(const RecordValue* existing, RecordState state) {
+  bool admit_connection(const RecordValue* existing, RecordState state,
+                        std::uint8_t shared_flags = 0) {
     const bool is_accepted = apply_policy(TrackingState::kNew, Reason::kNew);
     if (is_accepted) {
-      create_record(existing, state, event_.is_reversed ? RecordValue::kOriginReversedFlag : 0);
+      create_record(existing, state,
+                    shared_flags | (event_.is_reversed ? RecordValue::kOriginReversedFlag : 0));
     }
     return is_accepted;
   }
@@ -161,21 +164,23 @@ class PacketDecider {
   void create_record(const RecordValue* existing, RecordState state, std::uint8_t shared_flags) {
     const std::uint8_t dirty_flag =
         existing != nullptr ? existing->local_flags & RecordValue::kDirtyFlag : 0;
-    decision_.value =
-        RecordValue{{0, 0}, now_ms_, state, 0, shared_flags, dirty_flag, rules_.policy_generation};
-    decision_.value.extra_flags = is_authenticated_ ? RecordValue::kAuthenticatedFlag : 0;
+    const std::uint32_t extra_flags = is_authenticated_ ? RecordValue::kAuthenticatedFlag : 0;
+    RecordValue timed{};
+    timed.set_change_time(now_ms_, needs_change_time(state));
+    decision_.value = RecordValue::from_words(
+        timed.max_ack[0], now_ms_,
+        static_cast<std::uint32_t>(state) | extra_flags << 5U | std::uint32_t{shared_flags} << 8U |
+            static_cast<std::uint32_t>(dirty_flag | timed.local_flags) << 16U,
+        rules_.policy_generation);
     decision_.change = existing != nullptr ? RecordChange::kWrite : RecordChange::kCreate;
     decision_.device_path_id = path_id_;
     decision_.is_new_record = true;
-    record_change_time();
   }
 
   /// Rule 18: the result of the packet's write may be gone when the packet is re-sent.
-  void record_change_time() {
-    RecordValue& value = decision_.value;
+  bool needs_change_time(RecordState state) const {
     // Branch-free: the protocols of new connections are unpredictable.
-    value.set_change_time(
-        now_ms_, (value.state <= RecordState::kReplied) & (key_.protocol != ip_protocol::kTcp));
+    return (state <= RecordState::kReplied) & (key_.protocol != ip_protocol::kTcp);
   }
 
   /// A packet that a chain drops before connection tracking leaves its record as it was.
@@ -392,7 +397,7 @@ class PacketDecider {
       }
       value.shared_flags |= is_aborted(value) ? 0 : RecordValue::kReplySeenFlag;
       value.state = value.state == RecordState::kUnreplied ? RecordState::kReplied : value.state;
-      record_change_time();
+      value.set_change_time(now_ms_, needs_change_time(value.state));
     }
     apply_policy(TrackingState::kEstablished, Reason::kEstablished);
     if (is_stable()) {
@@ -464,9 +469,9 @@ Decision decide_without_record(const Request<Address>& request, const TrackerRul
   PacketDecider<Address> decider(request, rules, now_ms, path_id, decision, handler);
   if (static_cast<int>(is_syn) + static_cast<int>(is_datagram) != 0) {
     constexpr std::array kStates = {RecordState::kUnreplied, RecordState::kSynSent};
-    if (decider.admit_connection(nullptr, kStates[static_cast<std::size_t>(is_syn)])) {
-      mark_if_transient(request.key, decision.value);
-    }
+    static_assert(std::ranges::all_of(kStates, is_unconfirmed));  // See mark_if_transient().
+    decider.admit_connection(nullptr, kStates[static_cast<std::size_t>(is_syn)],
+                             RecordValue::kExactAgeFlag);
   } else if (is_tcp && is_data && !rules.is_pickup_enabled) {
     decider.reject_unknown_packet();
   } else {

@@ -1,7 +1,9 @@
 #pragma once
 
 #include <bit>
+#include <cstddef>
 #include <cstdint>
+#include <cstring>
 #include <span>
 
 #include "base/prefetch.h"
@@ -23,12 +25,18 @@ struct TableLoad {
                   const FlowId& id, const KeyRemainder* remainder) {
     ++entry_count;
     context.add_counts(is_ipv6, 1, 0);
-    if (is_ipv6) {
-      // A copy of the whole struct would stall on the stores of get_remainder().
-      KeyRemainder& stored = *view.get_remainder(slot);
-      stored.high_address_prefix = remainder->high_address_prefix;
-      stored.low_address = remainder->low_address;
-    }
+    // Branch-free, because a replica cannot predict the family: an IPv4 slot is copied to itself.
+    const auto select_bytes = [&](const KeyRemainder* ipv6_bytes) {
+      const auto address = std::bit_cast<std::uintptr_t>(&slot);
+      return std::bit_cast<std::byte*>(
+          address + (std::bit_cast<std::uintptr_t>(ipv6_bytes) - address) * is_ipv6);
+    };
+    const std::byte* source = select_bytes(remainder);
+    std::byte* stored = select_bytes(view.get_remainder(slot));
+    // A copy of the whole struct would stall on the stores of get_remainder().
+    constexpr std::size_t kOffset = offsetof(KeyRemainder, low_address);
+    std::memmove(stored, source, kOffset);
+    std::memmove(stored + kOffset, source + kOffset, sizeof(KeyRemainder) - kOffset);
     slot.id = id;
   }
 

@@ -131,27 +131,42 @@ struct EntryItem {
   std::uint8_t local_flags = 0;
   std::uint8_t device_path_id = 0;
 
-  /// `now_ms` is of this card.
+  // `now_ms` is of this card. Both are branch-free: the protocols of writes are unpredictable.
   void store_value(const RecordValue& value, DevicePathId path_id, std::uint32_t now_ms) {
-    const std::uint32_t age_ms = now_ms - value.last_seen_ms;
-    std::memcpy(reinterpret_cast<std::byte*>(this) + offsetof(EntryItem, max_ack), &value,
-                sizeof value);
-    // Two clocks tick at different moments; rounding the age down keeps expiry from being early.
-    idle_ms = age_ms - static_cast<std::uint32_t>(age_ms != 0);
-    if (value.has_change_time()) {
-      max_ack[0] = std::max(value.get_change_age_ms(now_ms), 1U) - 1;
-    }
-    local_flags = value.local_flags & RecordValue::kCarriedFlags;
-    device_path_id = static_cast<std::uint8_t>(path_id);
+    // Two clocks tick at different moments; rounding an age down keeps expiry from being early.
+    const auto round_down = [](std::uint32_t age_ms) { return std::max(age_ms, 1U) - 1; };
+    const std::uint32_t last_word = value.get_last_word();
+    const std::uint32_t age_ms = round_down(now_ms - value.last_seen_ms);
+    max_ack = {select_first_ack(last_word, value.max_ack[0],
+                                round_down(value.get_change_age_ms(now_ms))),
+               value.max_ack[1]};
+    idle_ms = age_ms;
+    const std::uint32_t item_word =
+        (last_word & (RecordValue::kCarriedFlags << 16U | 0xFFFFU)) | std::uint32_t{path_id} << 24U;
+    std::memcpy(reinterpret_cast<std::byte*>(this) + kLastWordOffset, &item_word, sizeof item_word);
   }
   void load_value(RecordValue& value, std::uint8_t policy_generation, std::uint32_t now_ms) const {
-    std::memcpy(&value, reinterpret_cast<const std::byte*>(this) + offsetof(EntryItem, max_ack),
-                sizeof value);
-    value.last_seen_ms = now_ms - idle_ms;
-    value.policy_generation = policy_generation;
-    if (value.has_change_time()) {
-      value.set_change_time(now_ms - max_ack[0]);
-    }
+    std::uint32_t last_word = 0;
+    std::memcpy(&last_word, reinterpret_cast<const std::byte*>(this) + kLastWordOffset,
+                sizeof last_word);
+    RecordValue changed{};
+    changed.set_change_time(now_ms - max_ack[0]);
+    value = RecordValue::from_words(
+        std::uint64_t{max_ack[1]} << 32U | select_first_ack(last_word, max_ack[0], changed.max_ack[0]),
+        now_ms - idle_ms, last_word & 0xFFFFFFU, policy_generation);
+  }
+
+ private:
+  static constexpr std::size_t kLastWordOffset = 32 + RecordValue::kLastWordOffset;
+
+  /// Returns `time` if the value with `last_word` has_change_time(), and otherwise `ack`.
+  static std::uint32_t select_first_ack(std::uint32_t last_word, std::uint32_t ack,
+                                        std::uint32_t time) {
+    static_assert(static_cast<unsigned>(RecordState::kUnreplied) == 2 &&
+                  static_cast<unsigned>(RecordState::kReplied) == 3);
+    constexpr std::uint32_t kFlagBit = RecordValue::kChangeTimeFlag << 16U;
+    const bool has_time = (last_word & (kFlagBit | 0x1EU)) == (kFlagBit | 2U);
+    return ack ^ ((ack ^ time) & -static_cast<std::uint32_t>(has_time));
   }
 };
 
