@@ -95,7 +95,7 @@ class BatchProcessor {
   void revalidate_lookups();
   void refuse_flood_lookups(TimePoint now);
   void prefetch_group(std::span<const Lookup> lookups);
-  template <typename Address>
+  template <bool kHasStatements, typename Address>
   [[gnu::flatten]] void execute_misses(MissList<Address>& list, const Batch* batch, TimePoint now);
   void execute_hits(const Batch* batch, TimePoint now);
 

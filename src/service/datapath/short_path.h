@@ -73,40 +73,53 @@ class ShortPath {
     return (lookup.flags & ~request_format::kReversed) <= static_cast<int>(PacketKind::kTcpRstAck);
   }
 
+  /// Returns the `kHasStatements` of the two methods below. Most policies have none.
+  bool has_statements() const { return limiter_.has_statements(); }
+
   /// Returns the decision for apply_miss(). It needs no `lookup`, and changes nothing.
-  template <typename Address>
+  template <bool kHasStatements, typename Address>
   Decision decide_miss(const Request<Address>& request, DevicePathId path_id,
                        PacketStatements& statements, TimePoint now) const {
     admission_.get_control().prefetch_counts(request);
-    PacketStatements* const handler = limiter_.start_packet(statements);
     Decision decision =
-        decide_without_record(request, policy_.get_rules(), to_tick_ms(now), path_id, handler);
-    if (handler != nullptr) {
+        decide_without_record(request, policy_.get_rules(), to_tick_ms(now), path_id,
+                              kHasStatements ? limiter_.start_packet(statements) : nullptr);
+    if constexpr (kHasStatements) {
       limiter_.prefetch_state(statements);
     }
     return decision;
   }
 
-  template <typename Address>
+  /// Each call of `RequestOrigin get_origin()` is inlined, and computes only the fields in use.
+  template <bool kHasStatements, typename Address, typename OriginGetter>
   std::optional<Verdict> apply_miss(const Lookup& lookup, const Request<Address>& request,
                                     Decision& decision, PacketStatements& statements,
-                                    const RequestOrigin& origin, TimePoint now) {
+                                    const OriginGetter& get_origin, TimePoint now) {
     // An earlier request may have taken the slot.
     Slot& slot = TableView::continue_probe(lookup.slot, request.id);
     if (!slot.is_empty()) [[unlikely]] {
       return std::nullopt;
     }
-    while (limiter_.has_statements() &&
-           limiter_.find_exceeded_limit(statements, decision, origin, false, now))
+    while (kHasStatements &&
+           limiter_.find_exceeded_limit(statements, decision, get_origin(), false, now))
       [[unlikely]] {
         decision = decide_packet(request, nullptr, policy_.get_rules(), to_tick_ms(now),
-                                 {origin.device_path_id, 0}, &statements);
+                                 {get_origin().device_path_id, 0}, &statements);
       }
+    const auto count_miss = [&](const FlowId* created_id) {
+      policy_.count_rule_hits(decision.rule_index);
+      if constexpr (kHasStatements) {
+        const RequestOrigin origin = get_origin();
+        executor_.get_logger().log_packet(statements.get_log_indexes(), request,
+                                          origin.device_path_id, decision.verdict, now);
+        limiter_.commit_packet(statements, origin, false, created_id, now);
+      }
+    };
     if (decision.change != RecordChange::kCreate) {
-      if (executor_.may_outlast_grace_period(origin, now)) [[unlikely]] {
+      if (executor_.may_outlast_grace_period(get_origin(), now)) [[unlikely]] {
         return std::nullopt;
       }
-      count_miss(request, decision, statements, origin, nullptr, now);
+      count_miss(nullptr);
       return count_verdict(decision.verdict);
     }
     PartitionHeader& header = store_.get_header(store_.to_partition(request.id));
@@ -118,17 +131,18 @@ class ShortPath {
         refusal != kAdmitted) [[unlikely]] {
       return refuse_record(request, refusal, now);
     }
-    count_miss(request, decision, statements, origin, &request.id, now);
+    count_miss(&request.id);
     if (is_stream_payload(request)) [[unlikely]] {
       replicator_.record_order_dependent_write(store_.get_partition(header), now);
     }
-    const WriteResult result = write_flags_.make_result(origin.packet_number, decision.verdict, {},
-                                                        0, false, false, false);
+    const WriteResult result = write_flags_.make_result(
+        get_origin().packet_number, decision.verdict, {}, 0, false, false, false);
     replicator_.insert_record(
         header, slot,
         {request.id, decision.value, kIsIpv6<Address>, decision.device_path_id,
          kIsIpv6<Address> ? &lookup.get_remainder() : nullptr, &result},
         now);
+    const RequestOrigin origin = get_origin();
     output_commit_.await_sole_replica(header, origin.target, origin.ring_version, decision.verdict);
     return kDeferredReply;
   }
@@ -190,18 +204,6 @@ class ShortPath {
   Verdict count_verdict(Verdict verdict) {
     replies_.count_verdict(verdict);
     return verdict;
-  }
-
-  template <typename Address>
-  void count_miss(const Request<Address>& request, const Decision& decision,
-                  const PacketStatements& statements, const RequestOrigin& origin,
-                  const FlowId* created_id, TimePoint now) {
-    policy_.count_rule_hits(decision.rule_index);
-    if (limiter_.has_statements()) {
-      executor_.get_logger().log_packet(statements.get_log_indexes(), request,
-                                        origin.device_path_id, decision.verdict, now);
-      limiter_.commit_packet(statements, origin, false, created_id, now);
-    }
   }
 
   /// `refusal` is the result of RecordAdmission::check_creation().

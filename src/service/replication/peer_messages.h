@@ -137,9 +137,9 @@ struct EntryItem {
     const auto round_down = [](std::uint32_t age_ms) { return std::max(age_ms, 1U) - 1; };
     const std::uint32_t last_word = value.get_last_word();
     const std::uint32_t age_ms = round_down(now_ms - value.last_seen_ms);
-    max_ack = {select_first_ack(last_word, value.max_ack[0],
-                                round_down(value.get_change_age_ms(now_ms))),
-               value.max_ack[1]};
+    max_ack = {
+        select_first_ack(last_word, value.max_ack[0], round_down(value.get_change_age_ms(now_ms))),
+        value.max_ack[1]};
     idle_ms = age_ms;
     const std::uint32_t item_word =
         (last_word & (RecordValue::kCarriedFlags << 16U | 0xFFFFU)) | std::uint32_t{path_id} << 24U;
@@ -151,9 +151,9 @@ struct EntryItem {
                 sizeof last_word);
     RecordValue changed{};
     changed.set_change_time(now_ms - max_ack[0]);
-    value = RecordValue::from_words(
-        std::uint64_t{max_ack[1]} << 32U | select_first_ack(last_word, max_ack[0], changed.max_ack[0]),
-        now_ms - idle_ms, last_word & 0xFFFFFFU, policy_generation);
+    value = RecordValue::from_words(std::uint64_t{max_ack[1]} << 32U |
+                                        select_first_ack(last_word, max_ack[0], changed.max_ack[0]),
+                                    now_ms - idle_ms, last_word & 0xFFFFFFU, policy_generation);
   }
 
  private:
