@@ -240,8 +240,8 @@ MUTATIONS = {
     "rollback_timer_restart": Edit(
         "service/migration/copy_sender.cpp", ").is_rolled_back;", ").term == 0;"),
     "carried_acknowledgements": Edit(
-        "service/replication/peer_messages.h", "idle_ms = age_ms -",
-        "max_ack = {}; idle_ms = age_ms -"),
+        "service/replication/peer_messages.h", "idle_ms = age_ms;",
+        "max_ack = {}; idle_ms = age_ms;"),
     "carried_flags": Edit(
         "conntrack/record.h", "kCarriedFlags = 0x7F", "kCarriedFlags = kRestartedTimerFlag"),
     "stale_acknowledgements": Edit(
