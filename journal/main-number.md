@@ -64,3 +64,24 @@ Single runs at 84 M packets/s with 10 M connections, with the timing probes disa
 None lowered the p99 by itself, so none was adopted. Wrong guess: that the card's own system calls and timers make the tail.
 
 With embedded steering, 140 M packets/s (5 M per core) had a p50 of 19.2 µs and a p99 of 90 µs. That misses too.
+
+## Against 09ed483
+
+`T1-search --duration 1.5 --warm-up 1 --connections 5M --capacity 16M --rate 42M`, once for each build and layout, on an idle Zen 3 guest. The later build is e26a5139 with
+[the changes to creations](first-packet-branches.md). The echoes' p99 was 13 to 25 µs, so the limit was 50. Cells are the p50 and the p99 in µs.
+
+| M packets/s | Dedicated, 09ed483 | Later | Embedded, 09ed483 | Later |
+|---|---|---|---|---|
+| 42 | 18, 108 | 19, 102 | 9, 74 | 14, 84 |
+| 21 | 12, 82 | 14, 76 | 7, 68 | 9, 86 |
+| 10.5 | 8, 67 | 9, 66 | 4, 48 | 4, 52 |
+| 5.2 | 7, 65 | 9, 71 | | 3, 41 |
+| 2.6 | 5, 52 | 7, 57 | | |
+| 1.3 | 5, 44 | 5, 47 | | |
+| The highest rate within the limit | 2.0 | 1.9, stopped before its last step; 2.2 failed | 10.5 | 7.4 |
+
+The p99 is so flat in the rate that 4 µs decide a factor of 1.4. Even at 1.3 M packets/s it is about 25 µs above the echo's, in both builds. **That part was not attributed or removed.**
+
+On a noisier guest, whose echoes had 115 to 168 µs, a6862fa0 had a p50 of 40 and 58 µs at 84 M packets/s against 34 and 42, and a p99 of 1.0 and 1.1 ms against 2.9 and 1.1.
+So the median is usually 5 to 55% higher than in 09ed483. A likely cause is the fixed part of a duty cycle: polling the background tasks, reports, held requests and fences has 13% of a service card's samples,
+and about 8% in 09ed483. Running those less often was not tried.
