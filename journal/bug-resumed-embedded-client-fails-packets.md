@@ -1,0 +1,7 @@
+# A resumed embedded client failed a tenth of its backlog
+
+Open. `test_paused_client_blocks_no_command_and_a_killed_one_is_removed[udp]` failed once on 4565e9b6, at a load average of about 160 on 32 CPUs.
+The client had been stopped for 14 s, during which every card was restarted and its membership ended. It rejoined 0.4 s after its removal. Of its 28,000 overdue packets, 2,935 were then
+`refused` as `unavailable`, and 29 timed out. No verdict was wrong, and no card was suspected.
+
+Six runs of that commit and six of 8ba53fc8 passed at a load average of 130, with pauses of about 7 s. The cause is unknown. Candidates are a stall of a second, and the changes for clients that poll rarely (226af085).
