@@ -113,6 +113,8 @@ class ServiceCard::Implementation final : public MemberAgent::Listener {
                                  store_.get_table_context().get_entry_limit(), now);
     }
     limiter_.handle_state_change(change);
+    ConnectionCounter& counter = limiter_.get_counter();
+    connection_events_.set_next_observer(counter.is_enabled() ? &counter : nullptr);
   }
 
   TimePoint process_timeouts(TimePoint now) {

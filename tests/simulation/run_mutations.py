@@ -417,6 +417,11 @@ MUTATIONS = {
         "limited_until = now +"),
     "limit_poll_version": Edit(
         "service/limits/connection_counter.cpp", "|| header->term > count_->poll.ring_version", ""),
+    "limit_cache_write": Edit(
+        "service/limits/connection_counter.cpp", "*found &= ~kOpenFlag;", ""),
+    "limit_cache_settings": Edit(
+        "service/limits/connection_counter.cpp", "&& subscriber.ring_version >= settings_version_",
+        ""),
     "limit_takeover": Edit(
         "service/limits/index_rebuilder.cpp", "if (is_owned && !is_owned_[id]) {", "if (false) {"),
     "limit_resent_token": Edit(

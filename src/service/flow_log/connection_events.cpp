@@ -42,11 +42,23 @@ void ConnectionEvents::set_event_mask(Listener& listener, std::uint8_t event_mas
   for (const auto& entry : listeners_) {
     event_mask_ |= entry.second;
   }
-  replicator_.set_observer(listeners_.empty() ? nullptr : this);
+  update_subscription();
+}
+
+void ConnectionEvents::set_next_observer(WriteObserver* observer) {
+  next_observer_ = observer;
+  update_subscription();
+}
+
+void ConnectionEvents::update_subscription() {
+  replicator_.set_observer(listeners_.empty() ? next_observer_ : this);
 }
 
 void ConnectionEvents::observe_write(const PartitionHeader& header, bool is_ipv6, const Slot& slot,
                                      const RecordValue& value, bool is_new_record, TimePoint now) {
+  if (next_observer_ != nullptr) {
+    next_observer_->observe_write(header, is_ipv6, slot, value, is_new_record, now);
+  }
   if (header.is_repairing && !replicator_.has_saved_state(header, slot)) [[unlikely]] {
     report_unsaved_entry(store_.get_partition(header), is_ipv6, slot);
   }

@@ -21,7 +21,7 @@ struct ConnectionEvent {
 };
 
 /// The one source of events for the flow log and for `conntrack -E`: derives them from this card's
-/// writes. It observes the Replicator only while it has a listener.
+/// writes. It observes the Replicator only while it has a listener or a next observer.
 class ConnectionEvents final : private WriteObserver {
  public:
   class Listener {
@@ -41,8 +41,11 @@ class ConnectionEvents final : private WriteObserver {
 
   /// `event_mask` has RecordEvent bits. 0 removes the listener.
   void set_event_mask(Listener& listener, std::uint8_t event_mask);
+  /// Forwards each write to `observer`, which may be nullptr.
+  void set_next_observer(WriteObserver* observer);
 
  private:
+  void update_subscription();
   void observe_write(const PartitionHeader& header, bool is_ipv6, const Slot& slot,
                      const RecordValue& value, bool is_new_record, TimePoint now) override;
   void report_unsaved_entry(Partition& partition, bool is_ipv6, const Slot& slot) const;
@@ -54,6 +57,7 @@ class ConnectionEvents final : private WriteObserver {
   Replicator& replicator_;
   const TrackerRules& rules_;
   std::vector<std::pair<Listener*, std::uint8_t>> listeners_;
+  WriteObserver* next_observer_ = nullptr;
   /// The union of the listeners' masks.
   std::uint8_t event_mask_ = 0;
 };

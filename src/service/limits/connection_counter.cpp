@@ -4,6 +4,7 @@
 #include <bit>
 
 #include "cluster/limit_memory.h"
+#include "service/limits/limit_aggregator.h"
 #include "service/partition/record_expiry.h"
 
 namespace flowring {
@@ -14,12 +15,42 @@ namespace {
 constexpr FlowReference kVerifiedFlag = 0x01;
 /// RecordValue::is_opener_reversed() at that time.
 constexpr FlowReference kReversedFlag = 0x02;
+/// The flow is open until the deadline in kDeadlineMask, unless a write clears this flag.
+constexpr FlowReference kOpenFlag = 0x04;
+/// The low 16 bits of a time in ms, rounded down.
+constexpr FlowReference kDeadlineMask = 0xFFF8;
+
+/// Each flow of a polled subscriber is looked up at least this often.
+constexpr Duration kMaxCacheDuration = std::chrono::seconds(10);
+static_assert(kMaxCacheDuration < std::chrono::milliseconds(INT16_MAX));
 
 constexpr Duration kTrackingDuration = std::chrono::seconds(10);
 /// The lookups whose cache misses overlap.
 constexpr std::size_t kGroupSize = 32;
 
 FlowId to_partial_id(FlowReference reference) { return {{reference & kFlowReferenceMask, 0}}; }
+
+/// Requires kOpenFlag, and a deadline within kMaxCacheDuration of `now`.
+TimePoint get_deadline(FlowReference reference, TimePoint now) {
+  const auto remaining_ms =
+      static_cast<std::int16_t>((reference & kDeadlineMask) - to_tick_ms(now));
+  return now + std::chrono::milliseconds(remaining_ms);
+}
+
+/// Returns false if the write leaves a flow open for as long as a cached result can say: it keeps
+/// its timeout, or gets one of at least get_min_open_timeout_ms().
+bool may_end_flow(const RecordValue& previous, const RecordValue& value, bool is_new_record) {
+  const auto is_half_open = [](RecordState state) {
+    return state >= RecordState::kSynSent && state < RecordState::kEstablished;
+  };
+  if (!previous.is_live() || is_closed_for_count(previous)) {
+    return false;
+  }
+  return is_new_record || value.has_deadline() ||
+         value.is_opener_reversed() != previous.is_opener_reversed() ||
+         !(value.state == RecordState::kEstablished || value.state == RecordState::kReplied ||
+           (is_half_open(previous.state) && is_half_open(value.state)));
+}
 
 }  // namespace
 
@@ -101,6 +132,73 @@ void ConnectionCounter::queue_subscriber(Subscriber& subscriber) {
   }
 }
 
+void ConnectionCounter::observe_write(const PartitionHeader& header, bool is_ipv6, const Slot& slot,
+                                      const RecordValue& value, bool is_new_record,
+                                      TimePoint /*now*/) {
+  if (listed_count_ == 0 || !may_end_flow(slot.value, value, is_new_record)) {
+    return;
+  }
+  store_.get_partition(header).get_table(is_ipv6).read_entry(slot, [&](const auto& entry) {
+    for (const ActiveLimit* limit : family_limits_[std::size_t{is_ipv6}]) {
+      if (Subscriber* subscriber = subscribers_.find_subscriber(hash_opener(*limit, entry))) {
+        invalidate_flow(*subscriber, to_flow_reference(slot.id));
+      }
+    }
+  });
+}
+
+void ConnectionCounter::invalidate_flow(Subscriber& subscriber, FlowReference reference) {
+  const auto invalidate_in_range = [&](std::size_t begin, std::size_t end) {
+    const std::span range = std::span(subscriber.references).subspan(begin, end - begin);
+    const auto found = std::ranges::lower_bound(range, reference);
+    if (found != range.end() && (*found & kFlowReferenceMask) == reference) {
+      *found &= ~kOpenFlag;
+      subscriber.next_lookup_time = TimePoint::min();
+    }
+  };
+  if (count_ && queue_.front() == &subscriber) {
+    invalidate_in_range(0, count_->kept_count);
+    invalidate_in_range(count_->next_index, count_->end_index);
+  } else {
+    invalidate_in_range(0, subscriber.sorted_count);
+  }
+}
+
+bool ConnectionCounter::is_cache_valid(const Subscriber& subscriber, TimePoint now) const {
+  return now < subscriber.cache_end_time && subscriber.policy_version == rules_.policy_version &&
+         subscriber.ring_version >= settings_version_;
+}
+
+/// Returns false if a record can end without a call of observe_write(): by a write of the old
+/// owner, by a merge, or by a sweep that has no replica to write to.
+bool ConnectionCounter::are_changes_observed(const PartitionHeader& header) const {
+  const Partition& partition = store_.get_partition(header);
+  return header.role == PartitionRole::kOwner && partition.is_complete() &&
+         !partition.get_remote_copies().empty();
+}
+
+bool ConnectionCounter::is_cached_as_open(FlowReference reference, TimePoint now) const {
+  if (!count_->is_cache_valid || (reference & kOpenFlag) == 0 ||
+      get_deadline(reference, now) <= now) {
+    return false;
+  }
+  const RingVersion version = std::min(count_->cached_ring_version, count_->poll.ring_version);
+  if (version == ring_version_) {
+    return true;
+  }
+  const PartitionHeader* header = store_.find_header(store_.to_partition(to_partial_id(reference)));
+  return header != nullptr && header->term <= version && are_changes_observed(*header);
+}
+
+void ConnectionCounter::send_report(Subscriber& subscriber, const Poll& poll,
+                                    std::uint32_t open_count, TimePoint now) {
+  late_report_count_ += now - poll.receive_time >= LimitAggregator::kRoundTimeout ? 1 : 0;
+  subscriber.expiry_time = now + kTrackingDuration;
+  subscriber.reported_count = open_count;
+  subscriber.send_report(outbox_, poll.aggregator,
+                         {subscriber.id, subscriber.limit, poll.round, 0, open_count}, now);
+}
+
 void ConnectionCounter::handle_poll(NodeId aggregator, const LimitPoll& poll,
                                     const ActiveLimit& limit, TimePoint now) {
   Subscriber* subscriber = track_subscriber(poll.subscriber, limit, now);
@@ -108,8 +206,16 @@ void ConnectionCounter::handle_poll(NodeId aggregator, const LimitPoll& poll,
     outbox_.add_item(aggregator, LimitReport{poll.subscriber, poll.limit, poll.round});
     return;
   }
-  skipped_poll_count_ += subscriber->poll.aggregator != kNoNode ? 1 : 0;
-  subscriber->poll = {aggregator, poll.round, poll.ring_version};
+  const Poll received{aggregator, poll.round, poll.ring_version, now};
+  if (!subscriber->is_queued && is_cache_valid(*subscriber, now) &&
+      now < subscriber->next_lookup_time &&
+      subscriber->sorted_count == subscriber->references.size() &&
+      std::min(subscriber->ring_version, poll.ring_version) == ring_version_) {
+    send_report(*subscriber, received, subscriber->sorted_count, now);
+    return;
+  }
+  late_report_count_ += subscriber->poll.aggregator != kNoNode ? 1 : 0;
+  subscriber->poll = received;
   queue_subscriber(*subscriber);
 }
 
@@ -150,19 +256,17 @@ TimePoint ConnectionCounter::erase_expired(TimePoint now) {
 }
 
 StepWork ConnectionCounter::run_step(std::uint32_t entry_limit, TimePoint now) {
-  min_open_timeout_ms_ =
-      rules_.timeout_history->is_empty() ? get_min_open_timeout_ms(*rules_.timeouts) : 0;
   std::uint32_t entry_count = 0;
   while (entry_count < entry_limit && !queue_.empty()) {
     Subscriber& subscriber = *queue_.front();
     const ActiveLimit* limit = limits_.find_limit(subscriber.limit);
     if (!count_) {
-      start_count(subscriber);
+      start_count(subscriber, now);
     }
     const std::size_t count = std::min(count_->end_index - count_->next_index, kGroupSize);
-    entry_count += count + 1;
+    ++entry_count;
     if (limit != nullptr && count != 0) {
-      continue_count(subscriber, *limit, count, now);
+      entry_count += continue_count(subscriber, *limit, count, now);
       continue;
     }
     queue_.pop_front();
@@ -180,7 +284,7 @@ StepWork ConnectionCounter::run_step(std::uint32_t entry_limit, TimePoint now) {
   return {entry_count};
 }
 
-void ConnectionCounter::start_count(Subscriber& subscriber) {
+void ConnectionCounter::start_count(Subscriber& subscriber, TimePoint now) {
   std::vector<FlowReference>& references = subscriber.references;
   const auto middle = references.begin() + subscriber.sorted_count;
   if (middle != references.end()) {
@@ -194,34 +298,60 @@ void ConnectionCounter::start_count(Subscriber& subscriber) {
     references.erase(end, references.end());
   }
   count_ = {.poll = std::exchange(subscriber.poll, {}),
-            .is_verification_valid = std::exchange(subscriber.policy_version,
-                                                   rules_.policy_version) == rules_.policy_version,
+            .is_verification_valid = subscriber.policy_version == rules_.policy_version,
+            .is_cache_valid = is_cache_valid(subscriber, now),
+            .cached_ring_version = subscriber.ring_version,
             .end_index = references.size()};
+  if (!count_->is_cache_valid) {
+    const Duration duration = std::min<Duration>(
+        kMaxCacheDuration, std::chrono::milliseconds(get_min_open_timeout_ms(*rules_.timeouts)));
+    // The durations differ, so that the lookups of all subscribers are not due in the same round.
+    subscriber.cache_end_time =
+        now + duration - duration * static_cast<std::uint8_t>(subscriber.id) / 512;
+  }
+  subscriber.policy_version = rules_.policy_version;
+  subscriber.ring_version = ring_version_;
+  subscriber.next_lookup_time = TimePoint::max();
 }
 
-/// Examines the next `count` references, and removes those of the flows that are gone.
-void ConnectionCounter::continue_count(Subscriber& subscriber, const ActiveLimit& limit,
-                                       std::size_t count, TimePoint now) {
+/// Examines the next `count` references, and removes those of the flows that are gone. Returns the
+/// number of lookups.
+std::uint32_t ConnectionCounter::continue_count(Subscriber& subscriber, const ActiveLimit& limit,
+                                                std::size_t count, TimePoint now) {
   const bool is_ipv6 = limit.definition.is_ipv6;
   const std::span group = std::span(subscriber.references).subspan(count_->next_index, count);
-  for (const FlowReference reference : group) {
-    prefetch_line(&store_.get_view(to_partial_id(reference), is_ipv6));
-    store_.prefetch_header(store_.to_partition(to_partial_id(reference)));
+  std::uint32_t lookup_count = 0;
+  for (FlowReference& reference : group) {
+    if (!is_cached_as_open(reference, now)) {
+      reference &= ~(kOpenFlag | kDeadlineMask);
+      ++lookup_count;
+      prefetch_line(&store_.get_view(to_partial_id(reference), is_ipv6));
+      store_.prefetch_header(store_.to_partition(to_partial_id(reference)));
+    }
   }
   for (const FlowReference reference : group) {
-    store_.prefetch_slot(to_partial_id(reference), is_ipv6, (reference & kVerifiedFlag) == 0);
+    if ((reference & kOpenFlag) == 0) {
+      store_.prefetch_slot(to_partial_id(reference), is_ipv6, true);
+    }
   }
   for (FlowReference reference : group) {
-    const FlowStatus status = examine_flow(subscriber.id, reference, is_ipv6, now);
+    const FlowStatus status = (reference & kOpenFlag) != 0
+                                  ? FlowStatus::kOpen
+                                  : examine_flow(subscriber, reference, is_ipv6, now);
     count_->open_count += status == FlowStatus::kOpen ? 1 : 0;
     if (status != FlowStatus::kGone) {
       subscriber.references[count_->kept_count++] = reference;
+      subscriber.next_lookup_time =
+          std::min(subscriber.next_lookup_time,
+                   (reference & kOpenFlag) != 0 ? get_deadline(reference, now) : now);
     }
   }
   count_->next_index += count;
+  return lookup_count;
 }
 
-ConnectionCounter::FlowStatus ConnectionCounter::examine_flow(SubscriberId id,
+/// `reference` has no cached result, and may get one.
+ConnectionCounter::FlowStatus ConnectionCounter::examine_flow(const Subscriber& subscriber,
                                                               FlowReference& reference,
                                                               bool is_ipv6, TimePoint now) {
   const FlowId partial_id = to_partial_id(reference);
@@ -241,25 +371,29 @@ ConnectionCounter::FlowStatus ConnectionCounter::examine_flow(SubscriberId id,
   const FlowReference verified =
       partial_id.words[0] | kVerifiedFlag | (value.is_opener_reversed() ? kReversedFlag : 0);
   const bool is_verified = reference == verified && count_->is_verification_valid;
-  const bool is_recent =
-      (value.state == RecordState::kEstablished || value.state == RecordState::kReplied) &&
-      to_tick_ms(now) - value.last_seen_ms < min_open_timeout_ms_;
   bool has_expired = false;
-  if (!is_verified || !is_recent) {
-    Partition& partition = store_.get_partition(*header);
-    const bool is_subscriber_flow =
-        partition.get_table(is_ipv6).read_entry(*slot, [&](const auto& entry) {
-          has_expired = has_entry_expired(partition, entry.key, value, rules_, now);
-          return is_verified || reaches_limit(entry, id);
-        });
-    if (!is_subscriber_flow) {
-      return FlowStatus::kGone;
-    }
-    reference = verified;
+  std::int64_t remaining_ms = 0;
+  Partition& partition = store_.get_partition(*header);
+  const bool is_subscriber_flow =
+      partition.get_table(is_ipv6).read_entry(*slot, [&](const auto& entry) {
+        has_expired = has_entry_expired(partition, entry.key, value, rules_, now);
+        remaining_ms =
+            get_timeout_ms(entry, *rules_.timeouts) - compute_idle_ms(value, to_tick_ms(now));
+        return is_verified || reaches_limit(entry, subscriber.id);
+      });
+  if (!is_subscriber_flow) {
+    return FlowStatus::kGone;
   }
-  return is_closed_for_count(value) || has_expired || header->term > count_->poll.ring_version
-             ? FlowStatus::kUncounted
-             : FlowStatus::kOpen;
+  reference = verified;
+  if (is_closed_for_count(value) || has_expired || header->term > count_->poll.ring_version) {
+    return FlowStatus::kUncounted;
+  }
+  const TimePoint deadline =
+      std::min(now + std::chrono::milliseconds(remaining_ms), subscriber.cache_end_time);
+  if (deadline > now && are_changes_observed(*header)) {
+    reference |= kOpenFlag | (to_tick_ms(deadline) & kDeadlineMask);
+  }
+  return FlowStatus::kOpen;
 }
 
 void ConnectionCounter::finish_count(Subscriber& subscriber, const ActiveLimit& limit,
@@ -274,9 +408,7 @@ void ConnectionCounter::finish_count(Subscriber& subscriber, const ActiveLimit& 
   subscriber.expiry_time = now + kTrackingDuration;
   const double threshold = get_threshold(subscriber, limit, now);
   if (const Poll& poll = count_->poll; poll.aggregator != kNoNode) {
-    subscriber.reported_count = open_count;
-    subscriber.send_report(outbox_, poll.aggregator,
-                           {subscriber.id, subscriber.limit, poll.round, 0, open_count}, now);
+    send_report(subscriber, poll, open_count, now);
   } else if (open_count != 0 && open_count >= threshold) {
     subscriber.send_alert(outbox_, now);
   }

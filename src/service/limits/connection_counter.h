@@ -3,12 +3,14 @@
 #include <deque>
 #include <vector>
 
+#include "cluster/cluster_state.h"
 #include "conntrack/protocol_state.h"
 #include "conntrack/record_policy.h"
 #include "service/limits/connection_index.h"
 #include "service/limits/packet_statements.h"
 #include "service/limits/tracked_subscribers.h"
 #include "service/partition/partition_store.h"
+#include "service/replication/write_observer.h"
 #include "service/scheduling/background_task.h"
 
 namespace flowring {
@@ -30,9 +32,9 @@ inline bool may_count_again(const RecordValue& value) {
 ///
 /// A subscriber that is below the card's share of the limit on every card is below the limit, and
 /// its connections are only in the ConnectionIndex. Any other is tracked: the card has a list of
-/// its flows, and counts them by looking each one up, as a background task. So no close, expiry,
-/// move or policy change needs a hook, and no count is too high.
-class ConnectionCounter final : public BackgroundTask {
+/// its flows, and looks each one up in a background task. The list caches that a flow is open until
+/// its record can expire, a write can end it, or its partition, the policy or a setting changes.
+class ConnectionCounter final : public BackgroundTask, public WriteObserver {
  public:
   ConnectionCounter(const PartitionStore& store, const TrackerRules& rules,
                     const ActiveLimits& limits, LimitOutbox& outbox)
@@ -43,6 +45,11 @@ class ConnectionCounter final : public BackgroundTask {
         index_(store.get_table_context().get_memory()) {}
 
   void configure(std::uint64_t record_limit, std::size_t card_count);
+  /// Invalidates the cached results on which `change` has an effect.
+  void handle_state_change(const StateChange& change, RingVersion ring_version) {
+    ring_version_ = ring_version;
+    settings_version_ = change.has_settings_change ? ring_version : settings_version_;
+  }
   /// Returns true if the policy has a count.
   bool is_enabled() const { return max_reference_count_ != 0; }
 
@@ -72,8 +79,7 @@ class ConnectionCounter final : public BackgroundTask {
   template <typename Address>
   void add_record(const Entry<Address>& entry, const FlowId& id, TimePoint now) {
     for (const ActiveLimit* limit : family_limits_[std::size_t{kIsIpv6<Address>}]) {
-      const SubscriberId subscriber = limit->hash_subscriber(limit->definition.make_key(make_query(
-          entry.key, entry.value.is_opener_reversed(), kUnnamedDevicePath, TrackingState::kNew)));
+      const SubscriberId subscriber = hash_opener(*limit, entry);
       if (stays_untracked(subscriber, *limit) &&
           subscribers_.find_subscriber(subscriber) == nullptr) {
         append_to_index(subscriber, to_flow_reference(id));
@@ -82,6 +88,10 @@ class ConnectionCounter final : public BackgroundTask {
       }
     }
   }
+
+  /// Must see each write while is_enabled().
+  void observe_write(const PartitionHeader& header, bool is_ipv6, const Slot& slot,
+                     const RecordValue& value, bool is_new_record, TimePoint now) override;
 
   void handle_poll(NodeId aggregator, const LimitPoll& poll, const ActiveLimit& limit,
                    TimePoint now);
@@ -100,7 +110,7 @@ class ConnectionCounter final : public BackgroundTask {
   std::size_t get_reference_count() const { return index_.get_entry_count() + listed_count_; }
   std::size_t get_tracked_count() const { return subscribers_.get_count(); }
   std::uint64_t get_overflow_count() const {
-    return subscribers_.get_overflow_count() + unindexed_count_ + skipped_poll_count_;
+    return subscribers_.get_overflow_count() + unindexed_count_ + late_report_count_;
   }
 
  private:
@@ -108,6 +118,7 @@ class ConnectionCounter final : public BackgroundTask {
     NodeId aggregator = kNoNode;
     std::uint32_t round = 0;
     RingVersion ring_version = UINT32_MAX;
+    TimePoint receive_time = TimePoint::min();
   };
 
   struct Subscriber : TrackedSubscriber {
@@ -122,6 +133,11 @@ class ConnectionCounter final : public BackgroundTask {
     std::uint32_t reported_count = 0;
     /// The policy under which references have kVerifiedFlag.
     RingVersion policy_version = 0;
+    /// The card's version at the start of the last count.
+    RingVersion ring_version = 0;
+    /// When all cached results expire, and when the first one does.
+    TimePoint cache_end_time = TimePoint::min();
+    TimePoint next_lookup_time = TimePoint::min();
     /// Until `allowance_end_time`, the threshold is this fraction of the limit, for each fraction
     /// of the partitions. It thus follows a move.
     float threshold_factor = 1;
@@ -135,6 +151,9 @@ class ConnectionCounter final : public BackgroundTask {
   struct Count {
     Poll poll;
     bool is_verification_valid = false;
+    bool is_cache_valid = false;
+    /// Subscriber::ring_version of the previous count.
+    RingVersion cached_ring_version = 0;
     std::size_t end_index = 0;
     std::size_t next_index = 0;
     /// The references before `next_index` that remain.
@@ -161,6 +180,12 @@ class ConnectionCounter final : public BackgroundTask {
   }
 
   template <typename Address>
+  static SubscriberId hash_opener(const ActiveLimit& limit, const Entry<Address>& entry) {
+    return limit.hash_subscriber(limit.definition.make_key(make_query(
+        entry.key, entry.value.is_opener_reversed(), kUnnamedDevicePath, TrackingState::kNew)));
+  }
+
+  template <typename Address>
   bool reaches_limit(const Entry<Address>& entry, SubscriberId id) {
     statements_.start_packet(limits_);
     find_opening_match(*rules_.policy, entry.key, entry.value, entry.device_path_id, rules_,
@@ -172,10 +197,17 @@ class ConnectionCounter final : public BackgroundTask {
   void add_tracked_connection(SubscriberId id, const ActiveLimit& limit, FlowReference reference,
                               TimePoint now);
   void queue_subscriber(Subscriber& subscriber);
-  void start_count(Subscriber& subscriber);
-  void continue_count(Subscriber& subscriber, const ActiveLimit& limit, std::size_t count,
-                      TimePoint now);
-  FlowStatus examine_flow(SubscriberId id, FlowReference& reference, bool is_ipv6, TimePoint now);
+  void invalidate_flow(Subscriber& subscriber, FlowReference reference);
+  bool is_cache_valid(const Subscriber& subscriber, TimePoint now) const;
+  bool is_cached_as_open(FlowReference reference, TimePoint now) const;
+  bool are_changes_observed(const PartitionHeader& header) const;
+  void start_count(Subscriber& subscriber, TimePoint now);
+  std::uint32_t continue_count(Subscriber& subscriber, const ActiveLimit& limit, std::size_t count,
+                               TimePoint now);
+  FlowStatus examine_flow(const Subscriber& subscriber, FlowReference& reference, bool is_ipv6,
+                          TimePoint now);
+  void send_report(Subscriber& subscriber, const Poll& poll, std::uint32_t open_count,
+                   TimePoint now);
   void finish_count(Subscriber& subscriber, const ActiveLimit& limit, TimePoint now);
 
   const PartitionStore& store_;
@@ -191,11 +223,13 @@ class ConnectionCounter final : public BackgroundTask {
   std::size_t listed_count_ = 0;
   std::uint64_t appended_count_ = 0;
   std::uint64_t unindexed_count_ = 0;
-  /// Polls that a later one has replaced, because the counts take too long.
-  std::uint64_t skipped_poll_count_ = 0;
+  /// Polls that were answered after kRoundTimeout, or that a later one has replaced.
+  std::uint64_t late_report_count_ = 0;
   std::deque<Subscriber*> queue_;
   std::optional<Count> count_;
-  std::uint32_t min_open_timeout_ms_ = 0;
+  RingVersion ring_version_ = 0;
+  /// The version of the last change of a setting.
+  RingVersion settings_version_ = 0;
   PacketStatements statements_;
 };
 

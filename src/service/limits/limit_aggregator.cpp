@@ -12,7 +12,6 @@ using namespace std::chrono_literals;
 /// A limited subscriber stays limited if one round fails.
 constexpr Duration kCountPollInterval = 100ms;
 static_assert(2 * kCountPollInterval < kMaxLimitedDuration);
-constexpr Duration kRoundTimeout = 40ms;
 /// The time between two rounds grows with the connections that each looks up.
 constexpr Duration kMinRoundInterval = 1ms;
 constexpr Duration kRoundIntervalPerConnection = 10us;

@@ -17,6 +17,9 @@ namespace flowring {
 /// successor when the polls stop.
 class LimitAggregator {
  public:
+  /// A round ends without the reports that take longer.
+  static constexpr Duration kRoundTimeout = std::chrono::milliseconds(40);
+
   LimitAggregator(NodeId node_id, const ClusterState& state, const ActiveLimits& limits,
                   LimitOutbox& outbox)
       : node_id_(node_id), state_(state), limits_(limits), outbox_(outbox) {}

@@ -28,6 +28,7 @@ void Limiter::handle_state_change(const StateChange& change) {
       0.5 / static_cast<double>(card_count)));
   rates_.configure(record_limit);
   counter_.configure(record_limit, card_count);
+  counter_.handle_state_change(change, state_.get_version());
   rebuilder_.handle_state_change(change.partitions, has_new_rules);
   aggregator_.configure(record_limit);
 }

@@ -19,6 +19,25 @@ class CountLimitTest : public LimitScenario {
   static double compute_max_count(std::int64_t limit, double rate) {
     return 1.1 * static_cast<double>(limit) + 0.2 * rate;
   }
+
+  static constexpr std::uint32_t kSubscriberCount = 40;
+  static constexpr std::int64_t kSubscriberLimit = 500;
+
+  /// Brings kSubscriberCount subscribers to their limit, on cards whose CPU share suffices to look
+  /// up all connections only about once a second.
+  void start_with_slow_lookups() {
+    ClusterConfig config = make_config(3);
+    config.cpu_costs.table_entry = 40us;
+    start_with_limit(config, kSubscriberLimit);
+    open_flows_of_all_subscribers(kSubscriberLimit + 50, 50);
+  }
+
+  void open_flows_of_all_subscribers(std::uint32_t count, double rate) {
+    for (std::uint32_t subscriber = 1; subscriber <= kSubscriberCount; ++subscriber) {
+      client_->start_flows({.subscriber = subscriber}, count, rate);
+    }
+    client_->wait_for_verdicts();
+  }
 };
 
 TEST_F(CountLimitTest, excess_of_48_cards_is_bounded) {
@@ -37,6 +56,50 @@ TEST_F(CountLimitTest, excess_of_48_cards_is_bounded) {
       EXPECT_GT(summary.dropped_count, 0);
     }
   }
+}
+
+TEST_F(CountLimitTest, limit_holds_if_a_recount_takes_longer_than_the_poll_interval) {
+  start_with_slow_lookups();
+  open_flows_of_all_subscribers(600, 50);
+  for (std::uint32_t subscriber = 1; subscriber <= kSubscriberCount; ++subscriber) {
+    const CountSummary summary =
+        check_count_history(client_->list_packets(subscriber), kSubscriberLimit);
+    ASSERT_THAT(summary.max_open_count,
+                AllOf(Ge(kSubscriberLimit), Le(compute_max_count(kSubscriberLimit, 50))));
+  }
+}
+
+TEST_F(CountLimitTest, late_reports_after_a_policy_load_count_as_overflow) {
+  start_with_slow_lookups();
+  const std::uint64_t overflow_count = sum_statistic("limit_overflow_count");
+  load_rules("udp dport 7 drop\n" + make_rules("ct count over 500"));
+  environment_.run_for(1s);
+  EXPECT_GT(sum_statistic("limit_overflow_count"), overflow_count);
+}
+
+TEST_F(CountLimitTest, transition_to_a_shorter_timeout_invalidates_the_cached_count) {
+  ClusterConfig config = make_config(4);
+  config.settings.timeouts.tcp_half_closed_ms = 1000;
+  config.settings.max_hold = 400ms;
+  start_with_limit(config, 100);
+  open_flows({.subscriber = 1}, 100, 1000);
+  continue_flows(1, PacketKind::kTcpSynAck, true);
+  continue_flows(1, PacketKind::kData, false);
+  EXPECT_EQ(open_flows({.subscriber = 1}, 5, 20), 0);
+  continue_flows(1, PacketKind::kTcpFin, false, 30);
+  environment_.run_for(1000ms + config.settings.max_hold + 300ms);
+  EXPECT_EQ(open_flows({.subscriber = 1}, 40, 20), 30);
+}
+
+TEST_F(CountLimitTest, lower_timeout_invalidates_the_cached_count) {
+  ClusterConfig config = make_config(4);
+  config.settings.max_hold = 400ms;
+  start_with_limit(config, 100);
+  EXPECT_EQ(open_flows({.subscriber = 1}, 110, 200), 100);
+  environment_.run_for(1500ms);
+  cluster_->run_command(SetSettingsCommand{{{"tcp_half_open_timeout_ms", "1000"}}});
+  environment_.run_for(300ms);
+  EXPECT_EQ(open_flows({.subscriber = 1}, 99, 10'000), 99);
 }
 
 TEST_F(CountLimitTest, slow_subscriber_gets_exactly_its_limit) {
