@@ -1,5 +1,7 @@
 # Limits for each subscriber
 
+The last section, on cached counts, supersedes the ten lookups a second and the ceiling of 400,000 connections.
+
 ## The problem
 
 A mobile operator's ruleset limits each subscriber's connections (`ct count`) and their rate (`limit rate`), and did not load.
@@ -124,3 +126,36 @@ A policy without limits gains three predictable branches for each first packet, 
 With all IPv4 subscribers of the `mobile` profile over a count, the time per packet rose from 44–47 ns to 72–83. That is roughly 70 ns for each lookup, so the task's 30% of a core covers about 400,000 connections.
 
 With 8.8 M connections, most of another subscriber each, the process had 110 MB more than under the default policy: 12.5 bytes for each connection.
+
+## Cached counts
+
+With 4 cards, 1,000 subscribers that each opened 50 answered UDP flows a second reached 655 to 809 under a limit of 500. That is 125,000 connections on each card, a third of the computed ceiling.
+Each card had skipped about 50,000 polls, because the next one arrived before the count had started. So rounds lacked reports, and directives lapsed. The simulator shows the same with slow lookups: 1,134.
+
+| Option | Why not |
+|---|---|
+| A larger CPU share, or rarer polls | The first gains a factor of three at most. The second breaks the promise of 300 ms |
+| Report the previous count while the next one runs | It can be too high, for as long as the recount takes |
+| A change counter for each partition | On a busy card, every partition changes within 100 ms |
+| Recount a subscriber after any of its flows ends | A subscriber with steady churn is recounted at each poll |
+| **Cache the result of each lookup** | Chosen |
+
+The spare bits of a listed reference hold a flag and a deadline: the record's expiry, and at most 5 to 10 s. A write that can end the flow, or shorten its timeout, clears the flag.
+A new term of its partition, a policy or a setting invalidates the result too. Nothing is cached where a record can end without a write of this card: before a release, during a merge, or without a replica.
+Unlike a missed decrement of a counter, a missed invalidation lasts 10 s at most.
+
+If nothing has changed, the card answers a poll at once. Otherwise the report waits for one sequential pass over the subscriber's list, and for the lookups of the flows that are new, changed or due.
+
+The same traffic, in single runs on a shared and saturated machine:
+
+| Subscribers, limit | Connections per card | Most connections | With a policy load | `limit_overflow_count` per card, without and with the load |
+|---|---|---|---|---|
+| 1,000, 500 | 125,000 | 502 | 505 | 0; 3,100 |
+| 4,000, 500 | 500,000 | 501 | 524 | 5; 47,000 |
+| 4,000, 2,000 | 2,000,000 | 2,015 | 2,122 | 3,000; 175,000 |
+
+No subscriber was denied early. In the first row, a card's busy time fell from 3.6 s to 1.5 s. The counter now includes each report that misses its round, so it grows before a limit fails.
+
+A load still makes the reports wait for a whole recount. The excess of 122 at 50 a second puts that at 1.2 s per million connections. By the same figure, the periodic lookups would fill the CPU share at about 6 M connections, which was not measured.
+
+Under a policy with a count, each write gains a virtual call. While a subscriber is tracked, one that may end a flow also decrypts its key and hashes the subscriber. Neither was timed. Other policies and the steady path are unchanged.
