@@ -89,3 +89,31 @@ connection model and its checker are unchanged.
 `refused`, and the library returns the plain refusal until the program calls `enable_replies()`. So
 rule 14 and all counts hold as they were. The opt-in is a method, because a new field of
 `ClientOptions` would be read from the padding of programs that were built earlier.
+
+## Cost
+
+Instructions of the service cards under callgrind, from `service_card_benchmark --no-arena --partitions 256
+--service-cards 3 --interface-cards 1`, before and after this change and [the scopes](refusal-scopes.md).
+
+| Load without a flood | Before | After |
+|---|---|---|
+| `first-packets` | 723.2 M | 723.7 M (+0.06%) |
+| `short-tcp` | 441.3 M | 441.7 M (+0.08%) |
+| `mobile` | 295.3 M | 295.4 M (+0.06%) |
+
+The steady path is unchanged. A chunk of up to 512 lookups compares one more time.
+
+| For each refused SYN of 1.5 M a second, with all of the card's other work | Instructions |
+|---|---|
+| Before | 397 |
+| Spoofed; a fifteenth is challenged | 760 at first, then 677 |
+| Repeated; all are challenged | 2,317 at first, then 1,656 |
+
+A challenged SYN takes the usual path through the policy and its limits. The second figures let it skip the sketch
+and the sample while its destination is cached as heavy, and inline the keys. Evaluating the policy
+inside the flood filter would save more, but would be a third place that decides a first packet.
+
+## With Linux
+
+The bridge between two namespaces, a capacity of 100,000 and 20,000 spoofed SYNs a second: 300 of 300
+Linux clients got the server's byte within 3 s, with retransmissions alone and with both.
