@@ -117,3 +117,27 @@ inside the flood filter would save more, but would be a third place that decides
 
 The bridge between two namespaces, a capacity of 100,000 and 20,000 spoofed SYNs a second: 300 of 300
 Linux clients got the server's byte within 3 s, with retransmissions alone and with both.
+
+## T9
+
+`bench/run.py T9 --duration 20 --warm-up 5 --variant-duration 10 --flood-kind spoofed repeated spoofed+kill` at f9450183 on
+an idle 32-vCPU EPYC guest: 48 + 12 cards, 150 M connections, 84 M packets/s, 2,000 real clients a second. One run, without
+the published warm-up of 130 s.
+
+| Flood | Connected within 3 s | Median | Challenges a second | p99 of saved packets, and before the flood |
+|---|---|---|---|---|
+| Spoofed, 5 M/s | 100.00% | 1,023 ms | 100,000 | 2.5 ms, 1.6 ms |
+| Spoofed, 10 M/s | 100.00% | 1,023 ms | 100,000 | 3.0 ms, 1.3 ms |
+| Repeated, 10 M/s | **86.29%** | 57 ms | 8.9 M | **18.6 ms**, 0.9 ms |
+| Spoofed, 10 M/s, a card killed | 99.81% | 1,032 ms | 100,000 | **104 ms**, 1.0 ms |
+
+The p99 misses its limit of twice the one before at 10 M/s (2.28 times). The previous release was not run beside it, so
+how much of that and of the 104 ms is new is unknown. At 10 M/s, 5 other connections of 11 M were refused, which T9 allows, but
+the driver reports the run as invalid for it.
+
+The repeated flood has two probable causes, neither isolated. In its first second it looks like an ordinary flood and gets a hundredth of
+the rate, so those clients need a third SYN; that second is a seventh of the clients of this short stage. And its rate equals
+`max_challenge_rate`. On 8 + 3 cards of a busy machine, where the challenges already had their full rate,
+99.68% connected in a repeated flood of 4.7 M/s.
+
+An earlier run, before the history's fix, had a starved host (733 s of vCPU waits, 7 suspicions), and gave 99.5, 94.7, 84.4 and 89.7%.
