@@ -26,6 +26,22 @@ bool is_consistent(const FrameHeader& header, std::size_t body_size) {
          (header.type == FrameType::kDiscover) == (header.receiver == kNoNode);
 }
 
+using Tag = std::array<std::uint8_t, kFrameTagSize>;
+
+/// Encrypts or decrypts the body in place, with the header as additional authenticated data.
+Tag transform_body(aes_gcm_enc_dec_t transform, const gcm_key_data& key_schedule,
+                   const FrameHeader& header, std::span<std::byte> datagram) {
+  std::array<std::uint8_t, 12> nonce{};
+  std::memcpy(nonce.data(), &header.frame_number, sizeof(header.frame_number));
+  auto* const bytes = reinterpret_cast<std::uint8_t*>(datagram.data());
+  std::uint8_t* const body = bytes + sizeof(FrameHeader);
+  gcm_context_data context{};
+  Tag tag{};
+  transform(&key_schedule, &context, body, body, datagram.size() - kFrameOverhead, nonce.data(),
+            bytes, sizeof(FrameHeader), tag.data(), tag.size());
+  return tag;
+}
+
 }  // namespace
 
 ParsedFrame parse_frame(ByteSpan datagram) {
@@ -47,35 +63,23 @@ ParsedFrame parse_frame(ByteSpan datagram) {
 }
 
 // With VPCLMULQDQ, intel-ipsec-mb is three times as fast as OpenSSL 3.0 (journal/udp-link.md).
-FrameAuthenticator::FrameAuthenticator(const ClusterKey& cluster_key, const FrameHeader& header)
+FrameCipher::FrameCipher(const ClusterKey& cluster_key, const FrameHeader& header)
     : key_schedule_(new gcm_key_data, destroy_key_schedule) {
   const std::array<std::uint64_t, 3> context{header.sender, header.receiver, header.sender_epoch};
   const DerivedKey key = derive_key(cluster_key, "udp frame", to_bytes(context));
   IMB_AES128_GCM_PRE(get_cipher_manager(), key.data(), key_schedule_.get());
 }
 
-/// GMAC is GCM with an empty plaintext.
-FrameAuthenticator::Tag FrameAuthenticator::compute_tag(std::uint64_t frame_number,
-                                                        ByteSpan datagram) const {
-  std::array<std::uint8_t, 12> nonce{};
-  std::memcpy(nonce.data(), &frame_number, sizeof(frame_number));
-  gcm_context_data context{};
-  Tag tag{};
-  IMB_AES128_GCM_ENC(get_cipher_manager(), key_schedule_.get(), &context, nullptr, nullptr, 0,
-                     nonce.data(), reinterpret_cast<const std::uint8_t*>(datagram.data()),
-                     datagram.size() - kFrameTagSize, tag.data(), tag.size());
-  return tag;
-}
-
-void FrameAuthenticator::sign_frame(const FrameHeader& header,
-                                    std::span<std::byte> datagram) const {
+void FrameCipher::encrypt_frame(const FrameHeader& header, std::span<std::byte> datagram) const {
   std::memcpy(datagram.data(), &header, sizeof(header));
-  const Tag tag = compute_tag(header.frame_number, datagram);
+  const Tag tag =
+      transform_body(get_cipher_manager()->gcm128_enc, *key_schedule_, header, datagram);
   std::memcpy(datagram.last(kFrameTagSize).data(), tag.data(), tag.size());
 }
 
-bool FrameAuthenticator::verify_frame(const FrameHeader& header, ByteSpan datagram) const {
-  const Tag tag = compute_tag(header.frame_number, datagram);
+bool FrameCipher::decrypt_frame(const FrameHeader& header, std::span<std::byte> datagram) const {
+  const Tag tag =
+      transform_body(get_cipher_manager()->gcm128_dec, *key_schedule_, header, datagram);
   return CRYPTO_memcmp(datagram.last(kFrameTagSize).data(), tag.data(), tag.size()) == 0;
 }
 

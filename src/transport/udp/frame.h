@@ -9,7 +9,7 @@
 #include "transport/cluster_key.h"
 #include "wire/message.h"
 
-// A frame is one UDP datagram: a FrameHeader, a body, and the AES-GMAC tag of both.
+// A frame is one UDP datagram: a FrameHeader, an encrypted body, and the AES-GCM tag of both.
 
 struct gcm_key_data;
 
@@ -61,21 +61,18 @@ struct ParsedFrame {
 /// Checks the structure of `datagram`, but not its tag. `datagram` needs no alignment.
 ParsedFrame parse_frame(ByteSpan datagram);
 
-/// Signs or verifies the frames of one (`sender`, `receiver`, `sender_epoch`). Not thread-safe.
-class FrameAuthenticator {
+/// Encrypts or decrypts the frames of one (`sender`, `receiver`, `sender_epoch`). Not thread-safe.
+class FrameCipher {
  public:
-  FrameAuthenticator(const ClusterKey& cluster_key, const FrameHeader& header);
+  FrameCipher(const ClusterKey& cluster_key, const FrameHeader& header);
 
-  /// Writes `header` to the start of `datagram` and the tag to its end.
-  void sign_frame(const FrameHeader& header, std::span<std::byte> datagram) const;
-  /// `header` is the result of parse_frame() for `datagram`.
-  bool verify_frame(const FrameHeader& header, ByteSpan datagram) const;
+  /// Writes `header` to the start of `datagram`, encrypts the body, and writes the tag to its end.
+  void encrypt_frame(const FrameHeader& header, std::span<std::byte> datagram) const;
+  /// `header` is the result of parse_frame() for `datagram`. Returns false if the tag is wrong,
+  /// which leaves the body undefined.
+  bool decrypt_frame(const FrameHeader& header, std::span<std::byte> datagram) const;
 
  private:
-  using Tag = std::array<std::uint8_t, kFrameTagSize>;
-
-  Tag compute_tag(std::uint64_t frame_number, ByteSpan datagram) const;
-
   std::unique_ptr<gcm_key_data, void (*)(gcm_key_data*)> key_schedule_;
 };
 

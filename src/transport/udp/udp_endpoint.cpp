@@ -24,7 +24,7 @@ struct UdpEndpoint::UdpLink final : Link {
       : endpoint(owner),
         header(first_header),
         address(peer_address),
-        signer(owner.context_.config.cluster_key, first_header),
+        send_cipher(owner.context_.config.cluster_key, first_header),
         streams(owner.socket_.get_max_datagram_size() - kFrameOverhead) {}
 
   bool send_message(Channel channel, MessageParts parts) override {
@@ -48,8 +48,8 @@ struct UdpEndpoint::UdpLink final : Link {
   bool is_readable = false;               ///< True exactly while in `readable_links_`.
   FrameHeader header;                     ///< Of the last frame sent.
   SocketAddress address;
-  FrameAuthenticator signer;
-  std::optional<FrameAuthenticator> verifier;  ///< Set together with `header.receiver_epoch`.
+  FrameCipher send_cipher;
+  std::optional<FrameCipher> receive_cipher;  ///< Set together with `header.receiver_epoch`.
   ReliableLink streams;
   ReplayWindow replay_window;
 };
@@ -99,7 +99,7 @@ UdpEndpoint::UdpLink& UdpEndpoint::add_link(NodeId peer, const SocketAddress& ad
 
 void UdpEndpoint::remove_peer(NodeId peer) {
   if (UdpLink* link = find_udp_link(peer)) {
-    if (link->verifier) {
+    if (link->receive_cipher) {
       send_unlinked_frame(FrameType::kReset, peer, link->header.receiver_epoch, link->address);
     }
     close_link(*link);
@@ -108,7 +108,7 @@ void UdpEndpoint::remove_peer(NodeId peer) {
 
 void UdpEndpoint::close_link(UdpLink& link) {
   const NodeId peer = link.header.receiver;
-  if (link.verifier) {
+  if (link.receive_cipher) {
     closed_peer_epochs_[peer] = link.header.receiver_epoch;
   }
   std::erase(readable_links_, &link);
@@ -179,21 +179,22 @@ void UdpEndpoint::handle_datagram(const ReceivedDatagram& datagram) {
   }
 
   UdpLink* link = find_udp_link(header.sender);
-  if (link != nullptr && link->verifier && header.sender_epoch == link->header.receiver_epoch) {
-    if (verify_datagram(*link->verifier, header, datagram)) {
+  if (link != nullptr && link->receive_cipher &&
+      header.sender_epoch == link->header.receiver_epoch) {
+    if (decrypt_datagram(*link->receive_cipher, header, datagram)) {
       handle_stream_frame(*link, frame, datagram);
     }
     return;
   }
-  FrameAuthenticator verifier(context_.config.cluster_key, header);
-  if (!verify_datagram(verifier, header, datagram)) {
+  FrameCipher receive_cipher(context_.config.cluster_key, header);
+  if (!decrypt_datagram(receive_cipher, header, datagram)) {
     return;
   }
   if (header.type != FrameType::kStream) {
     handle_unlinked_frame(header, *datagram.source);
   } else if (UdpLink* accepted_link = accept_epoch(header, datagram)) {
     accepted_link->header.receiver_epoch = header.sender_epoch;
-    accepted_link->verifier = std::move(verifier);
+    accepted_link->receive_cipher = std::move(receive_cipher);
     handle_stream_frame(*accepted_link, frame, datagram);
   } else {
     ++context_.counters.udp_dropped_closed_link;
@@ -201,9 +202,9 @@ void UdpEndpoint::handle_datagram(const ReceivedDatagram& datagram) {
   }
 }
 
-bool UdpEndpoint::verify_datagram(FrameAuthenticator& authenticator, const FrameHeader& header,
-                                  const ReceivedDatagram& datagram) {
-  if (authenticator.verify_frame(header, datagram.bytes)) {
+bool UdpEndpoint::decrypt_datagram(FrameCipher& cipher, const FrameHeader& header,
+                                   const ReceivedDatagram& datagram) {
+  if (cipher.decrypt_frame(header, datagram.bytes)) {
     return true;
   }
   ++context_.counters.udp_dropped_forged;
@@ -219,7 +220,7 @@ bool UdpEndpoint::verify_datagram(FrameAuthenticator& authenticator, const Frame
 UdpEndpoint::UdpLink* UdpEndpoint::accept_epoch(const FrameHeader& header,
                                                 const ReceivedDatagram& datagram) {
   UdpLink* link = find_udp_link(header.sender);
-  if (link != nullptr && link->verifier) {
+  if (link != nullptr && link->receive_cipher) {
     if (header.sender_epoch < link->header.receiver_epoch) {
       return nullptr;
     }
@@ -325,7 +326,7 @@ void UdpEndpoint::transmit_link_frames(UdpLink& link) {
     const auto frame = link.streams.write_frame(datagram + sizeof(FrameHeader), context_.now);
     const std::size_t size = frame.body_size + kFrameOverhead;
     link.header.frame_number = frame.frame_number;
-    link.signer.sign_frame(link.header, {datagram, size});
+    link.send_cipher.encrypt_frame(link.header, {datagram, size});
     socket_.commit_datagram(link.address, size, !link.streams.uses_small_frames(context_.now));
     context_.counters.udp_retransmissions += frame.is_retransmission ? 1 : 0;
   }
@@ -339,8 +340,8 @@ void UdpEndpoint::send_unlinked_frame(FrameType type, NodeId receiver, LinkEpoch
                            .receiver = receiver,
                            .receiver_epoch = receiver_epoch,
                            .frame_number = ++unlinked_frame_number_};
-  FrameAuthenticator(context_.config.cluster_key, header)
-      .sign_frame(header, {socket_.reserve_datagram(), kFrameOverhead});
+  FrameCipher(context_.config.cluster_key, header)
+      .encrypt_frame(header, {socket_.reserve_datagram(), kFrameOverhead});
   socket_.commit_datagram(address, kFrameOverhead);
   transmit_deadline_ = TimePoint::min();
 }

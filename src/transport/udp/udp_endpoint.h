@@ -74,8 +74,8 @@ class UdpEndpoint {
                            const SocketAddress& address);
 
   void handle_datagram(const ReceivedDatagram& datagram);
-  bool verify_datagram(FrameAuthenticator& authenticator, const FrameHeader& header,
-                       const ReceivedDatagram& datagram);
+  bool decrypt_datagram(FrameCipher& cipher, const FrameHeader& header,
+                        const ReceivedDatagram& datagram);
   UdpLink* accept_epoch(const FrameHeader& header, const ReceivedDatagram& datagram);
   void handle_stream_frame(UdpLink& link, const ParsedFrame& frame,
                            const ReceivedDatagram& datagram);

@@ -126,7 +126,7 @@ std::span<const ReceivedDatagram> UdpSocket::receive_datagrams() {
 /// Appends the datagrams of `message` to `received_datagrams_`, and prepares it for reuse.
 void UdpSocket::split_message(mmsghdr& message) {
   msghdr& header = message.msg_hdr;
-  ByteSpan bytes(static_cast<const std::byte*>(header.msg_iov->iov_base), message.msg_len);
+  std::span bytes(static_cast<std::byte*>(header.msg_iov->iov_base), message.msg_len);
   int segment_size = static_cast<int>(bytes.size());
   TimePoint arrival_time = context_.now;
   for (cmsghdr* control = CMSG_FIRSTHDR(&header); control != nullptr;

@@ -37,7 +37,7 @@ union SocketAddress {
 
 struct ReceivedDatagram {
   const SocketAddress* source = nullptr;
-  ByteSpan bytes;
+  std::span<std::byte> bytes;
   /// The time of the poll, unless TransportConfig::uses_receive_timestamps is set.
   TimePoint arrival_time;
 };

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 #include <openssl/evp.h>
 
+#include <cstring>
 #include <set>
 
 #include "transport/udp/frame.h"
@@ -13,23 +14,28 @@ namespace {
 using testing::ElementsAre;
 using testing::HasSubstr;
 
-TEST(FrameTest, tag_is_standard_gmac_under_the_derived_key) {
+TEST(FrameTest, frame_is_standard_gcm_under_the_derived_key) {
   const FrameHeader header{.sender = 1, .receiver = 2, .sender_epoch = 3, .frame_number = 4};
   const DerivedKey key =
       derive_key(kTestKey, "udp frame", to_bytes(std::array<std::uint64_t, 3>{1, 2, 3}));
-  std::array<unsigned char, 12> nonce{4};
-  const std::array parameters{OSSL_PARAM_construct_octet_string("iv", nonce.data(), nonce.size()),
-                              OSSL_PARAM_construct_end()};
-  FrameAuthenticator authenticator(kTestKey, header);
-  for (const std::size_t size : {56, 97, 1472}) {
-    std::vector<unsigned char> datagram(size, 7);
-    authenticator.sign_frame(header, std::as_writable_bytes(std::span(datagram)));
-    std::vector<unsigned char> expected_tag(kFrameTagSize);
-    ASSERT_NE(EVP_Q_mac(nullptr, "GMAC", nullptr, "AES-128-GCM", parameters.data(), key.data(),
-                        key.size(), datagram.data(), size - kFrameTagSize, expected_tag.data(),
-                        kFrameTagSize, nullptr),
-              nullptr);
-    EXPECT_EQ(std::vector(datagram.end() - kFrameTagSize, datagram.end()), expected_tag);
+  const std::array<unsigned char, 12> nonce{4};
+  const FrameCipher cipher(kTestKey, header);
+  for (const int body_size : {0, 41, 1416}) {
+    std::vector<unsigned char> datagram(body_size + kFrameOverhead, 7);
+    std::vector<unsigned char> expected = datagram;
+    cipher.encrypt_frame(header, std::as_writable_bytes(std::span(datagram)));
+
+    std::memcpy(expected.data(), &header, sizeof(header));
+    unsigned char* const body = &expected[sizeof(header)];
+    const std::unique_ptr<EVP_CIPHER_CTX, decltype(&EVP_CIPHER_CTX_free)> context(
+        EVP_CIPHER_CTX_new(), EVP_CIPHER_CTX_free);
+    int output_size = 0;
+    EVP_EncryptInit_ex(context.get(), EVP_aes_128_gcm(), nullptr, key.data(), nonce.data());
+    EVP_EncryptUpdate(context.get(), nullptr, &output_size, expected.data(), sizeof(header));
+    EVP_EncryptUpdate(context.get(), body, &output_size, body, body_size);
+    EVP_EncryptFinal_ex(context.get(), body + body_size, &output_size);
+    EVP_CIPHER_CTX_ctrl(context.get(), EVP_CTRL_GCM_GET_TAG, kFrameTagSize, body + body_size);
+    EXPECT_EQ(datagram, expected);
   }
 }
 
@@ -124,6 +130,11 @@ TEST_F(UdpSecurityTest, every_modified_or_truncated_datagram_is_a_counted_drop) 
                           HasSubstr("different cluster key")));
 }
 
+TEST_F(UdpSecurityTest, datagrams_do_not_reveal_their_messages) {
+  deliver_message("subscriber 100.64.0.1");
+  EXPECT_THAT(recorded_datagrams, testing::Each(testing::Not(HasSubstr("100.64.0.1"))));
+}
+
 TEST_F(UdpSecurityTest, replay_is_rejected_on_an_open_a_removed_and_a_reopened_link) {
   const std::string datagram = recorded_datagrams.at(0);
   EXPECT_EQ(get_drop_reason(receiver, datagram), "udp_dropped_replayed");
@@ -144,7 +155,9 @@ TEST_F(UdpSecurityTest, replies_follow_a_new_source_port_but_not_that_of_a_repla
     ASSERT_TRUE(receiver.send_text(sender.id, text));
     EXPECT_TRUE(run_until({&receiver}, [&] {
       return std::ranges::any_of(proxy->receive_datagrams(), [&](const ReceivedDatagram& datagram) {
-        return to_text(datagram.bytes).find(text) != std::string::npos;
+        const FrameHeader header = parse_frame(datagram.bytes).header;
+        return FrameCipher(kTestKey, header).decrypt_frame(header, datagram.bytes) &&
+               to_text(datagram.bytes).find(text) != std::string::npos;
       });
     })) << text;
   };

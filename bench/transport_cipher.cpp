@@ -1,4 +1,4 @@
-// The cost of authenticating one datagram, beside OpenSSL's EVP interface to the same GMAC.
+// The cost of encrypting one datagram, beside OpenSSL's EVP interface to the same AES-GCM.
 
 #include <benchmark/benchmark.h>
 #include <openssl/evp.h>
@@ -10,17 +10,17 @@
 namespace flowring {
 namespace {
 
-void sign_with_frame_authenticator(benchmark::State& state) {
+void encrypt_with_frame_cipher(benchmark::State& state) {
   FrameHeader header;
-  FrameAuthenticator authenticator(ClusterKey{}, header);
+  FrameCipher cipher(ClusterKey{}, header);
   std::vector<std::byte> datagram(state.range(0));
   while (state.KeepRunning()) {
     ++header.frame_number;
-    authenticator.sign_frame(header, datagram);
+    cipher.encrypt_frame(header, datagram);
   }
 }
 
-void sign_with_evp_cipher(benchmark::State& state) {
+void encrypt_with_evp_cipher(benchmark::State& state) {
   const DerivedKey key{};
   const std::array<unsigned char, 12> nonce{};
   std::vector<unsigned char> datagram(state.range(0));
@@ -30,15 +30,15 @@ void sign_with_evp_cipher(benchmark::State& state) {
   while (state.KeepRunning()) {
     int output_size = 0;
     EVP_EncryptInit_ex(cipher, nullptr, nullptr, nullptr, nonce.data());
-    EVP_EncryptUpdate(cipher, nullptr, &output_size, datagram.data(), size);
+    EVP_EncryptUpdate(cipher, datagram.data(), &output_size, datagram.data(), size);
     EVP_EncryptFinal_ex(cipher, &datagram[size], &output_size);
     EVP_CIPHER_CTX_ctrl(cipher, EVP_CTRL_GCM_GET_TAG, kFrameTagSize, &datagram[size]);
   }
   EVP_CIPHER_CTX_free(cipher);
 }
 
-BENCHMARK(sign_with_frame_authenticator)->Arg(160)->Arg(1472)->Arg(8972);
-BENCHMARK(sign_with_evp_cipher)->Arg(160)->Arg(1472)->Arg(8972);
+BENCHMARK(encrypt_with_frame_cipher)->Arg(160)->Arg(1472)->Arg(8972);
+BENCHMARK(encrypt_with_evp_cipher)->Arg(160)->Arg(1472)->Arg(8972);
 
 }  // namespace
 }  // namespace flowring
