@@ -12,7 +12,7 @@ namespace {
 
 void encrypt_with_frame_cipher(benchmark::State& state) {
   FrameHeader header;
-  FrameCipher cipher(ClusterKey{}, header);
+  FrameCipher cipher({.encrypts_links = true}, header);
   std::vector<std::byte> datagram(state.range(0));
   while (state.KeepRunning()) {
     ++header.frame_number;

@@ -32,10 +32,12 @@ constexpr auto kWaitReportInterval = 5s;
                                                 httplib::to_string(error)));
 }
 
-void set_trusted_authority(httplib::SSLClient& client, X509& authority) {
+void set_trusted_authorities(httplib::SSLClient& client, const KeyRing& ring) {
   X509_STORE* const store = X509_STORE_new();
   if (store == nullptr) throw std::bad_alloc();
-  X509_STORE_add_cert(store, &authority);
+  for (const AccessKey& key : ring.list_keys()) {
+    X509_STORE_add_cert(store, derive_authority_certificate(key.secret).get());
+  }
   client.set_ca_cert_store(store);  // Takes ownership.
   // Without a path, the library adds the system's authorities. No file can exist under this one.
   client.set_ca_cert_path("", "/dev/null");
@@ -61,10 +63,11 @@ std::string format_admin_url(const NodeAddress& controller) {
          format_endpoint(controller.ip_address, controller.port);
 }
 
-AdminClient::AdminClient(std::vector<NodeAddress> controllers, const ClusterKey& key)
+AdminClient::AdminClient(std::vector<NodeAddress> controllers,
+                         const std::filesystem::path& key_path)
     : controllers_(std::move(controllers)),
-      token_(derive_admin_token(key)),
-      authority_(derive_authority_certificate(key)) {}
+      key_path_(key_path),
+      initial_ring_(load_key_ring(key_path)) {}
 
 json AdminClient::get(const std::string& path) {
   return call_leader(path, std::nullopt, kQueryTimeout);
@@ -100,8 +103,9 @@ json AdminClient::call_controller(const NodeAddress& controller, const std::stri
   const std::string url = "https://" + format_endpoint(controller.ip_address, controller.port);
   // The library's URL parser takes no letter in an IPv6 address.
   httplib::SSLClient client(controller.ip_address, controller.port);
-  set_trusted_authority(client, *authority_);
-  client.set_bearer_token_auth(token_);
+  const KeyRing ring = reload_key_ring(key_path_, initial_ring_);
+  set_trusted_authorities(client, ring);
+  client.set_bearer_token_auth(derive_admin_token(ring.current.secret));
   client.set_tcp_nodelay(true);
   client.set_connection_timeout(kProbeTimeout + 1s);
   client.set_read_timeout(timeout + 1s);

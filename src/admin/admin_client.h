@@ -1,7 +1,5 @@
 #pragma once
 
-#include <openssl/types.h>
-
 #include <functional>
 #include <memory>
 #include <nlohmann/json.hpp>
@@ -10,7 +8,7 @@
 #include <vector>
 
 #include "base/clock.h"
-#include "transport/cluster_key.h"
+#include "transport/key_file.h"
 
 namespace flowring {
 
@@ -26,8 +24,11 @@ class AdminClient {
  public:
   static constexpr std::chrono::seconds kQueryTimeout{5};
 
-  /// The client trusts only the certificate authority that follows from `key`.
-  AdminClient(std::vector<NodeAddress> controllers, const ClusterKey& key);
+  /// The client trusts only the certificate authorities that follow from the file `key_path`,
+  /// which it rereads for each request. Throws as load_key_ring().
+  AdminClient(std::vector<NodeAddress> controllers, const std::filesystem::path& key_path);
+
+  const std::vector<NodeAddress>& get_controllers() const { return controllers_; }
 
   // These find the leading controller, and repeat the request if the leader changes. A long wait is
   // explained on standard error.
@@ -80,8 +81,8 @@ class AdminClient {
   std::string wait_reason_;
   std::string reported_wait_reason_;
   TimePoint wait_report_time_;
-  std::string token_;
-  std::shared_ptr<X509> authority_;
+  std::filesystem::path key_path_;
+  KeyRing initial_ring_;
 };
 
 }  // namespace flowring

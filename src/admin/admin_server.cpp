@@ -8,6 +8,7 @@
 #include "admin/admin_client.h"
 #include "admin/admin_routes.h"
 #include "admin/connection_routes.h"
+#include "admin/key_routes.h"
 #include "admin/monitoring/monitoring_routes.h"
 #include "admin/token_routes.h"
 #include "policy/policy_source.h"
@@ -28,10 +29,12 @@ struct Caller {
   std::string api_token_name = {};
 };
 
-Caller identify_caller(const ClusterKey& key, const AdminBackend& backend,
+Caller identify_caller(const std::shared_ptr<ServerKeys>& keys, const AdminBackend& backend,
                        const HttpRequest& request) {
-  if (has_token(request, derive_admin_token(key))) return {AccessLevel::kKeyHolder};
-  if (has_token(request, derive_monitoring_token(key))) return {AccessLevel::kMonitoring};
+  for (const AccessKey& key : keys->get_ring().list_keys()) {
+    if (has_token(request, derive_admin_token(key.secret))) return {AccessLevel::kKeyHolder};
+    if (has_token(request, derive_monitoring_token(key.secret))) return {AccessLevel::kMonitoring};
+  }
   if (!request.authorization.starts_with(kBearerPrefix)) return {};
   const std::string digest =
       compute_token_digest(request.authorization.substr(kBearerPrefix.size()));
@@ -44,8 +47,9 @@ Caller identify_caller(const ClusterKey& key, const AdminBackend& backend,
   return {};
 }
 
-bool is_trusted(const ClusterKey& key, const AdminBackend& backend, const HttpRequest& request) {
-  return identify_caller(key, backend, request).access_level >=
+bool is_trusted(const std::shared_ptr<ServerKeys>& keys, const AdminBackend& backend,
+                const HttpRequest& request) {
+  return identify_caller(keys, backend, request).access_level >=
          std::max(get_required_access_level(request), AccessLevel::kMonitoring);
 }
 
@@ -69,9 +73,9 @@ HttpResponse run_route(const HttpRoutes::mapped_type& handler, AdminBackend& bac
   }
 }
 
-HttpResponse handle_request(const ClusterKey& key, const HttpRoutes& routes, AdminBackend& backend,
-                            HttpRequest& request) {
-  const Caller caller = identify_caller(key, backend, request);
+HttpResponse handle_request(const std::shared_ptr<ServerKeys>& keys, const HttpRoutes& routes,
+                            AdminBackend& backend, HttpRequest& request) {
+  const Caller caller = identify_caller(keys, backend, request);
   if (caller.access_level < get_required_access_level(request)) {
     return make_error_response(kHttpUnauthorized,
                                caller.access_level == AccessLevel::kPublic
@@ -98,20 +102,24 @@ HttpResponse handle_request(const ClusterKey& key, const HttpRoutes& routes, Adm
 
 }  // namespace
 
-HttpServer start_admin_server(const NodeAddress& address, const ClusterKey& key,
+HttpServer start_admin_server(const NodeAddress& address, const std::filesystem::path& key_path,
                               const std::filesystem::path& tls_directory, AdminBackend& backend) {
   HttpServerConfig config;
   config.address = address;
-  config.tls_directory = tls_directory;
-  write_tls_files(key, address.ip_address, TlsFiles(tls_directory));
+  const auto keys =
+      std::make_shared<ServerKeys>(key_path, address.ip_address, TlsFiles(tls_directory));
+  config.get_certificate_key = [keys] { return keys->get_ring().current.secret; };
   config.max_body_bytes = kMaxPolicyFileBytes;
   HttpRoutes routes;
   add_admin_routes(routes, backend);
   add_connection_routes(routes, backend);
   add_monitoring_routes(routes, backend);
-  config.is_trusted = std::bind_front(is_trusted, key, std::cref(backend));
+  routes[std::string("POST ") + kKeyRingPath] = [keys](const HttpRequest& request) {
+    return make_json_response(exchange_key_ring(*keys, request));
+  };
+  config.is_trusted = std::bind_front(is_trusted, keys, std::cref(backend));
   config.handle_request =
-      std::bind_front(handle_request, key, std::move(routes), std::ref(backend));
+      std::bind_front(handle_request, keys, std::move(routes), std::ref(backend));
   return HttpServer(std::move(config));
 }
 

@@ -1,15 +1,19 @@
 #include "admin/certificates.h"
 
+#include <fcntl.h>
 #include <openssl/err.h>
 #include <openssl/pem.h>
 #include <openssl/x509v3.h>
+#include <sys/file.h>
 
+#include <algorithm>
 #include <array>
 #include <memory>
 #include <stdexcept>
 #include <vector>
 
 #include "base/text_file.h"
+#include "transport/file_descriptor.h"
 
 namespace flowring {
 namespace {
@@ -18,6 +22,7 @@ using PrivateKey = std::unique_ptr<EVP_PKEY, decltype(&EVP_PKEY_free)>;
 using Certificate = std::unique_ptr<X509, decltype(&X509_free)>;
 
 constexpr const char* kAuthorityName = "Flowring cluster authority";
+constexpr const char* kReaderRecordExtension = ".trusted";
 
 void check_openssl_call(bool has_succeeded) {
   if (!has_succeeded) {
@@ -79,28 +84,59 @@ Certificate issue_certificate(const char* subject, EVP_PKEY* subject_key, X509* 
 }
 
 template <typename Encoder>
-void write_pem_file(const std::filesystem::path& path, Encoder encode) {
+std::string encode_pem(Encoder encode) {
   const std::unique_ptr<BIO, decltype(&BIO_free)> buffer(BIO_new(BIO_s_mem()), BIO_free);
   check_openssl_call(buffer && encode(buffer.get()) == 1);
   char* text = nullptr;
   const auto size = static_cast<std::size_t>(BIO_get_mem_data(buffer.get(), &text));
-  write_text_file(path, {text, size});
+  return {text, size};
 }
 
-void write_certificate(const std::filesystem::path& path, const Certificate& certificate) {
-  write_pem_file(path, [&](BIO* output) { return PEM_write_bio_X509(output, certificate.get()); });
+std::string encode_certificate(const Certificate& certificate) {
+  return encode_pem([&](BIO* output) { return PEM_write_bio_X509(output, certificate.get()); });
 }
 
-/// Returns whether `path` holds a certificate for `key`. Release 0.1.0 wrote certificates
-/// without a key identifier, which do not count.
-bool has_certificate(const std::filesystem::path& path, const PrivateKey& key) {
+std::string encode_private_key(const PrivateKey& key) {
+  return encode_pem([&](BIO* output) {
+    return PEM_write_bio_PrivateKey(output, key.get(), nullptr, nullptr, 0, nullptr, nullptr);
+  });
+}
+
+/// Returns whether `path` holds exactly one certificate for each of `keys`, in that order. Release
+/// 0.1.0 wrote certificates without a key identifier, which do not count.
+bool has_certificates(const std::filesystem::path& path, std::span<const PrivateKey> keys) {
   const std::unique_ptr<BIO, decltype(&BIO_free)> file(BIO_new_file(path.c_str(), "r"), BIO_free);
-  const Certificate certificate(
-      file ? PEM_read_bio_X509(file.get(), nullptr, nullptr, nullptr) : nullptr, X509_free);
-  const bool is_match = certificate && X509_check_private_key(certificate.get(), key.get()) == 1 &&
-                        X509_get0_subject_key_id(certificate.get()) != nullptr;
+  const auto read_certificate = [&] {
+    return Certificate(file ? PEM_read_bio_X509(file.get(), nullptr, nullptr, nullptr) : nullptr,
+                       X509_free);
+  };
+  const auto is_next_certificate = [&](const PrivateKey& key) {
+    const Certificate certificate = read_certificate();
+    return certificate && X509_check_private_key(certificate.get(), key.get()) == 1 &&
+           X509_get0_subject_key_id(certificate.get()) != nullptr;
+  };
+  const bool is_match = std::ranges::all_of(keys, is_next_certificate) && !read_certificate();
   ERR_clear_error();
   return is_match;
+}
+
+bool has_text(const std::filesystem::path& path, const std::string& text) {
+  return std::filesystem::exists(path) && read_text_file(path) == text;
+}
+
+std::vector<std::filesystem::path> list_reader_records(const TlsFiles& files) {
+  std::vector<std::filesystem::path> paths;
+  std::error_code error;
+  for (const auto& entry :
+       std::filesystem::directory_iterator(files.authority.parent_path(), error)) {
+    if (entry.path().extension() == kReaderRecordExtension) paths.push_back(entry.path());
+  }
+  std::ranges::sort(paths);
+  return paths;
+}
+
+PrivateKey derive_host_key(const ClusterKey& key, const std::string& ip_address) {
+  return derive_private_key(key, "tls host " + ip_address);
 }
 
 PrivateKey derive_authority_key(const ClusterKey& key) {
@@ -119,26 +155,63 @@ std::shared_ptr<X509> derive_authority_certificate(const ClusterKey& key) {
   return issue_authority(derive_authority_key(key));
 }
 
-void write_tls_files(const ClusterKey& key, const std::string& ip_address, const TlsFiles& files) {
+HostCertificate issue_host_certificate(const ClusterKey& key, const std::string& ip_address) {
   const PrivateKey authority_key = derive_authority_key(key);
-  const PrivateKey host_key = derive_private_key(key, "tls host " + ip_address);
-  // A controller must also restart on a full disk. The host's certificate is written last.
-  if (has_certificate(files.authority, authority_key) &&
-      has_certificate(files.certificate, host_key) && std::filesystem::exists(files.private_key)) {
-    return;
+  const PrivateKey host_key = derive_host_key(key, ip_address);
+  return {encode_certificate(issue_certificate("Flowring host", host_key.get(),
+                                               issue_authority(authority_key).get(),
+                                               authority_key.get(),
+                                               {{NID_ext_key_usage, "serverAuth,clientAuth"},
+                                                {NID_subject_alt_name, "IP:" + ip_address}})),
+          encode_private_key(host_key)};
+}
+
+void write_tls_files(const std::filesystem::path& key_path, const std::string& ip_address,
+                     const TlsFiles& files) {
+  const std::filesystem::path directory = files.authority.parent_path();
+  std::filesystem::create_directories(directory);
+  const std::string operation = "cannot lock directory=" + directory.string();
+  const FileDescriptor lock(
+      check_system_call(::open(directory.c_str(), O_RDONLY | O_CLOEXEC), operation));
+  check_system_call(::flock(lock.get(), LOCK_EX), operation);
+  const KeyRing ring = load_key_ring(key_path);
+
+  // A controller must also restart on a full disk, so correct files are not written again.
+  std::vector<PrivateKey> authority_keys;
+  for (const AccessKey& key : ring.list_keys()) {
+    authority_keys.push_back(derive_authority_key(key.secret));
   }
-  std::filesystem::create_directories(files.authority.parent_path());
-  std::filesystem::remove(files.certificate);
-  write_pem_file(files.private_key, [&](BIO* output) {
-    return PEM_write_bio_PrivateKey(output, host_key.get(), nullptr, nullptr, 0, nullptr, nullptr);
-  });
-  const Certificate authority = issue_authority(authority_key);
-  write_certificate(files.authority, authority);
-  write_certificate(
-      files.certificate,
-      issue_certificate("Flowring host", host_key.get(), authority.get(), authority_key.get(),
-                        {{NID_ext_key_usage, "serverAuth,clientAuth"},
-                         {NID_subject_alt_name, "IP:" + ip_address}}));
+  if (!has_certificates(files.authority, authority_keys)) {
+    std::string text;
+    for (const PrivateKey& key : authority_keys) text += encode_certificate(issue_authority(key));
+    write_text_file(files.authority, text);
+  }
+  const PrivateKey host_key = derive_host_key(ring.current.secret, ip_address);
+  if (!has_certificates(files.certificate, {&host_key, 1}) ||
+      !has_text(files.private_key, encode_private_key(host_key))) {
+    const HostCertificate host = issue_host_certificate(ring.current.secret, ip_address);
+    write_text_file(files.private_key, host.private_key);
+    write_text_file(files.certificate, host.certificate);
+  }
+}
+
+void TlsFiles::record_reader(const std::string& name, const std::string& authority_text) const {
+  const std::filesystem::path path = authority.parent_path() / (name + kReaderRecordExtension);
+  if (!has_text(path, authority_text)) write_text_file(path, authority_text);
+}
+
+std::vector<std::string> TlsFiles::list_outdated_readers() const {
+  std::vector<std::string> names;
+  for (const std::filesystem::path& path : list_reader_records(*this)) {
+    if (!has_text(path, read_text_file(authority))) names.push_back(path.stem());
+  }
+  return names;
+}
+
+void TlsFiles::remove_outdated_readers() const {
+  for (const std::string& name : list_outdated_readers()) {
+    std::filesystem::remove(authority.parent_path() / (name + kReaderRecordExtension));
+  }
 }
 
 bool is_loopback_address(const std::string& ip_address) {

@@ -102,10 +102,6 @@ http::response<http::string_body> convert_response(HttpResponse response) {
 class HttpServer::Implementation {
  public:
   explicit Implementation(HttpServerConfig config) : config_(std::move(config)) {
-    const TlsFiles tls_files(config_.tls_directory);
-    tls_context_.set_options(asio::ssl::context::no_tlsv1 | asio::ssl::context::no_tlsv1_1);
-    tls_context_.use_certificate_chain_file(tls_files.certificate);
-    tls_context_.use_private_key_file(tls_files.private_key, asio::ssl::context::pem);
     const NodeAddress& address = config_.address;
     try {
       acceptor_ = {io_context_,
@@ -126,6 +122,20 @@ class HttpServer::Implementation {
   }
 
  private:
+  /// An open connection keeps a reference to OpenSSL's context of its own.
+  asio::ssl::context& get_tls_context() {
+    const ClusterKey key = config_.get_certificate_key();
+    if (key != certificate_key_) {
+      const HostCertificate host = issue_host_certificate(key, config_.address.ip_address);
+      tls_context_ = asio::ssl::context(asio::ssl::context::tls_server);
+      tls_context_.set_options(asio::ssl::context::no_tlsv1 | asio::ssl::context::no_tlsv1_1);
+      tls_context_.use_certificate_chain(asio::buffer(host.certificate));
+      tls_context_.use_private_key(asio::buffer(host.private_key), asio::ssl::context::pem);
+      certificate_key_ = key;
+    }
+    return tls_context_;
+  }
+
   awaitable<void> accept_connections() {
     asio::steady_timer retry_timer(io_context_);
     while (true) {
@@ -154,7 +164,7 @@ class HttpServer::Implementation {
       uses_tls = co_await beast::async_detect_ssl(connection, buffer, use_awaitable);
     }
     if (uses_tls) {
-      beast::ssl_stream<beast::tcp_stream&> stream(connection, tls_context_);
+      beast::ssl_stream<beast::tcp_stream&> stream(connection, get_tls_context());
       const std::size_t used_byte_count = co_await stream.async_handshake(
           asio::ssl::stream_base::server, buffer.data(), use_awaitable);
       buffer.consume(used_byte_count);
@@ -233,6 +243,7 @@ class HttpServer::Implementation {
 
   const HttpServerConfig config_;
   asio::ssl::context tls_context_{asio::ssl::context::tls_server};
+  std::optional<ClusterKey> certificate_key_;
   /// `io_thread_` only.
   UntrustedConnection::Table untrusted_connections_;
   asio::thread_pool handler_threads_{kHandlerThreadCount};

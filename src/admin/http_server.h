@@ -10,8 +10,9 @@ namespace flowring {
 
 struct HttpServerConfig {
   NodeAddress address;
-  /// Has the TlsFiles. On loopback, the server also accepts plain HTTP.
-  std::filesystem::path tls_directory;
+  /// Returns the key from which the next connection's certificate follows. It must not throw. On
+  /// loopback, the server also accepts plain HTTP.
+  std::function<ClusterKey()> get_certificate_key;
   std::size_t max_body_bytes = 0;
   /// Gets the request before its body is read. It must not block or throw.
   std::function<bool(const HttpRequest&)> is_trusted;

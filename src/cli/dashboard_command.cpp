@@ -23,7 +23,7 @@ void register_dashboard_command(CLI::App& app, GlobalOptions& options) {
         const ClusterDirectory directory(options.directory);
         const std::string url = format_admin_url(find_leader_address(directory));
         fmt::print("{}/#token={}\n", url,
-                   derive_monitoring_token(load_cluster_key(directory.get_key_path())));
+                   derive_monitoring_token(load_key_ring(directory.get_key_path()).current.secret));
       });
 }
 

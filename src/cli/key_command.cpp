@@ -2,7 +2,8 @@
 
 #include "admin/token_routes.h"
 #include "cli/commands.h"
-#include "cli/launcher/cluster_directory.h"
+#include "cli/launcher/key_rotation.h"
+#include "cli/launcher/key_sync.h"
 
 namespace flowring {
 namespace {
@@ -46,6 +47,33 @@ void register_named_token_commands(CLI::App& token, const CLI::Option* outer_mon
   });
 }
 
+void register_rotation_commands(CLI::App& key, GlobalOptions& options) {
+  const auto rotation = std::make_shared<RotationOptions>();
+  CLI::App* rotate =
+      key.add_subcommand("rotate", "Replace the link and API keys of the running cluster");
+  rotate->add_flag("--encrypt-links,!--no-encrypt-links", rotation->encrypts_links,
+                   "Whether the links between hosts are encrypted (default: no change)");
+  rotate->add_option("--timeout", rotation->timeout_s, "The seconds that each step may take")
+      ->check(CLI::Range(1, 86400));
+  rotate->callback([rotation, &options] {
+    const ClusterDirectory directory(options.directory);
+    const RotationResult result = rotate_cluster_key(directory, *rotation);
+    fmt::print("the cluster accepts only key generation {}, and its links are {}\n",
+               result.key.generation, result.key.encrypts_links ? "encrypted" : "not encrypted");
+    for (const std::string& host : result.down_hosts) {
+      fmt::print("host {} is down: copy {} to it before it starts\n", host,
+                 directory.get_key_path().string());
+    }
+  });
+
+  key.add_subcommand("follow", "Take part in rotations on a host without a supervisor")
+      ->callback([&options] {
+        const ClusterDirectory directory(options.directory);
+        if (directory.has_host_state()) directory.check_owner();
+        follow_key_rotations({}, directory, directory.connect());
+      });
+}
+
 }  // namespace
 
 void register_key_command(CLI::App& app, GlobalOptions& options) {
@@ -55,11 +83,15 @@ void register_key_command(CLI::App& app, GlobalOptions& options) {
   const auto path = std::make_shared<std::string>();
   CLI::App* generate = key->add_subcommand("generate", "Write a new cluster key");
   generate->add_option("file", *path, "The file to create")->required();
-  generate->callback([path] {
-    const ClusterKey cluster_key = generate_cluster_key();
-    save_cluster_key(cluster_key, *path);
-    get_unused_key_marker(*path, cluster_key).create_file();
+  const CLI::Option* encryption_flag =
+      generate->add_flag("--encrypt-links")->description("Encrypt the links between hosts");
+  generate->callback([path, encryption_flag] {
+    KeyRing ring{generate_cluster_key()};
+    ring.current.encrypts_links = encryption_flag->as<bool>();
+    save_key_ring(ring, *path);
+    get_unused_key_marker(*path, ring.identity).create_file();
   });
+  register_rotation_commands(*key, options);
 
   CLI::App* token =
       key->add_subcommand("token", "Print the key's token for the HTTP API, or manage named ones")
@@ -70,8 +102,10 @@ void register_key_command(CLI::App& app, GlobalOptions& options) {
     if (!token->get_subcommands().empty()) return;
     const auto derive_token =
         monitoring_flag->empty() ? derive_admin_token : derive_monitoring_token;
-    fmt::print("{}\n",
-               derive_token(load_cluster_key(ClusterDirectory(options.directory).get_key_path())));
+    fmt::print(
+        "{}\n",
+        derive_token(
+            load_key_ring(ClusterDirectory(options.directory).get_key_path()).current.secret));
   });
   register_named_token_commands(*token, monitoring_flag, options);
 }

@@ -11,7 +11,6 @@ namespace {
 
 struct RelayArguments {
   TransportConfig config;
-  std::string key_file;
   std::uint32_t relay_index = 0;
   std::uint32_t datagram_rate = kDefaultRelayDatagramRate;
 };
@@ -24,7 +23,7 @@ void run_relay_command(RelayArguments& arguments) {
         "--index={} must be below --count={}, and that many ports must start at --port={}",
         arguments.relay_index, config.relay_count, config.relay_port));
   }
-  arguments.config.cluster_key = load_cluster_key(arguments.key_file);
+  arguments.config.cluster_key = load_identity_key(config.key_file);
   raise_open_file_limit();
   request_low_scheduling_latency();
   std::signal(SIGHUP, SIG_IGN);
@@ -52,7 +51,8 @@ void register_relay_command(CLI::App& app, GlobalOptions& /*options*/) {
       ->capture_default_str();
   command.add_option("--index", arguments->relay_index, "This relay listens at --port plus this")
       ->capture_default_str();
-  command.add_option("--key-file", arguments->key_file, "A file with the cluster key")->required();
+  command.add_option("--key-file", arguments->config.key_file, "A file with the cluster key")
+      ->required();
   command.add_option("--mtu", arguments->config.mtu, "The mtu of this host's daemons")
       ->check(CLI::Range(kMinMtu, kMaxMtu))
       ->capture_default_str();

@@ -61,7 +61,7 @@ class ControllerDaemon final : public AdminBackend, private Controller::Listener
   void run_until_stopped() {
     const std::filesystem::path data_directory = config_.controller.data_directory;
     const HttpServer server =
-        start_admin_server(config_.address, runtime_.get_key(), data_directory / "tls", *this);
+        start_admin_server(config_.address, config_.key_file, data_directory / "tls", *this);
     const std::jthread element_expiry = start_element_expiry(*this);
     try {
       runtime_.run_polling_loop(controller_, [this] {

@@ -38,11 +38,12 @@ void start_logging(const DaemonConfig& config) {
 
 DaemonRuntime::DaemonRuntime(const DaemonConfig& config)
     : config_(config),
-      key_(load_cluster_key(config.key_file)),
+      key_(load_identity_key(config.key_file)),
       node_id_(generate_node_id()),
       transport_({.node_id = node_id_,
                   .address = config.address,
                   .cluster_key = key_,
+                  .key_file = config.key_file,
                   .uses_shared_memory = config.transport == "auto",
                   .mtu = config.mtu,
                   .relay_port = config.relay_port,

@@ -132,6 +132,7 @@ class EtcdClient::Attempt {
     set_option(CURLOPT_MAXAGE_CONN, long{std::chrono::seconds(std::chrono::days(20)).count()});
     if (!config.ca_file.empty()) {
       set_option(CURLOPT_CAINFO, config.ca_file.c_str());
+      set_option(CURLOPT_CA_CACHE_TIMEOUT, 0L);  // A key rotation replaces the file.
       set_option(CURLOPT_CAPATH, static_cast<const char*>(nullptr));
     }
     if (!config.certificate_file.empty()) {

@@ -1,18 +1,15 @@
 #include "transport/cluster_key.h"
 
-#include <fcntl.h>
 #include <fmt/format.h>
 #include <openssl/crypto.h>
 #include <openssl/rand.h>
-#include <sys/stat.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <vector>
 
 #include "base/check.h"
-#include "base/text_file.h"
 #include "transport/cipher_manager.h"
-#include "transport/file_descriptor.h"
 
 namespace flowring {
 namespace {
@@ -45,44 +42,6 @@ ClusterKey generate_cluster_key() {
   ClusterKey key;
   FLOWRING_CHECK(RAND_priv_bytes(key.bytes.data(), sizeof(key.bytes)) == 1);
   return key;
-}
-
-ClusterKey load_cluster_key(const std::filesystem::path& path) {
-  const std::string operation = fmt::format("cannot read cluster key file {}", path.string());
-  const FileDescriptor file(
-      check_system_call(::open(path.c_str(), O_RDONLY | O_CLOEXEC), operation));
-  struct stat status {};
-  check_system_call(::fstat(file.get(), &status), operation);
-  std::string text(256, '\0');
-  text.resize(check_system_call(::read(file.get(), text.data(), text.size()), operation));
-  if ((status.st_mode & (S_IRWXG | S_IRWXO)) != 0) {
-    throw std::runtime_error(fmt::format(
-        "cluster key file {0} has mode {1:04o}, so other users can access it; run: chmod 600 {0}",
-        path.string(), status.st_mode & ACCESSPERMS));
-  }
-
-  text = skip_byte_order_mark(text);
-  std::erase_if(text, [](unsigned char character) { return std::isspace(character) != 0; });
-  ClusterKey key;
-  std::size_t key_size = 0;
-  if (text.size() != 2 * key.bytes.size() ||
-      OPENSSL_hexstr2buf_ex(key.bytes.data(), key.bytes.size(), &key_size, text.c_str(), 0) != 1 ||
-      key_size != key.bytes.size()) {
-    throw std::runtime_error(
-        fmt::format("cluster key file {} must contain 64 hexadecimal digits", path.string()));
-  }
-  return key;
-}
-
-void save_cluster_key(const ClusterKey& key, const std::filesystem::path& path) {
-  const std::string operation = fmt::format("cannot create cluster key file {}", path.string());
-  const FileDescriptor file(check_system_call(
-      ::open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, S_IRUSR | S_IWUSR), operation));
-  const std::string text = fmt::format("{:02x}\n", fmt::join(key.bytes, ""));
-  for (std::string_view rest = text; !rest.empty();) {
-    rest.remove_prefix(check_system_call(::write(file.get(), rest.data(), rest.size()), operation));
-  }
-  check_system_call(::fsync(file.get()), operation);
 }
 
 DerivedKey derive_key(const ClusterKey& key, std::string_view purpose, ByteSpan context) {

@@ -11,7 +11,7 @@
 
 namespace flowring {
 
-/// The secret that every process of a cluster shares. It is only used to derive other keys.
+/// A secret of a KeyRing. It is only used to derive other keys.
 struct ClusterKey {
   std::array<std::uint8_t, 32> bytes{};
 
@@ -21,13 +21,6 @@ struct ClusterKey {
 using DerivedKey = std::array<std::uint8_t, 16>;
 
 ClusterKey generate_cluster_key();
-
-/// Reads 64 hexadecimal digits. Surrounding white space and a byte order mark are ignored.
-/// Throws std::runtime_error if the file is unreadable, malformed or accessible to other users.
-ClusterKey load_cluster_key(const std::filesystem::path& path);
-
-/// Creates `path` with mode 0600 and syncs it. Throws std::system_error, also if `path` exists.
-void save_cluster_key(const ClusterKey& key, const std::filesystem::path& path);
 
 /// Returns the first 128 bits of HMAC-SHA256(`key`, `purpose` || 0 || `context`).
 DerivedKey derive_key(const ClusterKey& key, std::string_view purpose, ByteSpan context = {});

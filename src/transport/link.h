@@ -78,7 +78,7 @@ struct TransportCounters {
 /// The state that a Transport shares with its endpoints.
 struct LinkContext {
   /// Each kind is logged at most once in 10 seconds.
-  enum class Warning : std::uint8_t { kVersion, kAuthentication, kAddress, kSend, kOpen };
+  enum class Warning : std::uint8_t { kVersion, kAuthentication, kAddress, kSend, kOpen, kKey };
 
   void log_warning(Warning kind, const std::string& text);
   void log_version_mismatch(const std::string& source, std::uint16_t version);
@@ -86,6 +86,7 @@ struct LinkContext {
   bool has_pending_reset(NodeId peer) const;
 
   TransportConfig config;
+  KeySource keys{config.cluster_key, config.key_file};
   /// The time given to the transport's latest call.
   TimePoint now{};
   TransportCounters counters{};

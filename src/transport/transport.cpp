@@ -107,6 +107,7 @@ void Transport::State::poll_sockets() {
   if (is_due) {
     next_socket_poll_time = context.now + kSocketPollInterval;
     max_socket_poll_time = context.now + kMaxSocketPollInterval;
+    udp.refresh_keys();
     shared_memory.poll_sockets(messages);
     if (relay) {
       relay->consume_relay_events();
@@ -311,11 +312,19 @@ std::map<std::string, std::uint64_t> Transport::get_counters() const {
 }
 
 std::map<std::string, std::uint64_t> Transport::get_gauges() const {
-  return {{"shared_memory_links", state_->shared_memory.get_link_count()},
-          {"shared_memory_polled_links", state_->shared_memory.get_polled_link_count()},
-          {"relayed_links", state_->relay ? state_->relay->get_link_count() : 0},
-          {"udp_links", state_->udp.get_link_count()},
-          {"udp_max_round_trip_us", state_->udp.get_max_round_trip_time() / 1us}};
+  std::map<std::string, std::uint64_t> gauges{
+      {"shared_memory_links", state_->shared_memory.get_link_count()},
+      {"shared_memory_polled_links", state_->shared_memory.get_polled_link_count()},
+      {"relayed_links", state_->relay ? state_->relay->get_link_count() : 0},
+      {"udp_links", state_->udp.get_link_count()},
+      {"udp_max_round_trip_us", state_->udp.get_max_round_trip_time() / 1us}};
+  if (const std::uint32_t fingerprint = state_->context.keys.get_ring().compute_fingerprint()) {
+    gauges["key_fingerprint"] = fingerprint;
+  }
+  if (state_->udp.has_peer_with_previous_key()) {
+    gauges["has_peer_with_previous_key"] = 1;
+  }
+  return gauges;
 }
 
 std::optional<Duration> Transport::get_round_trip_time(NodeId peer) const {

@@ -4,7 +4,7 @@
 #include <functional>
 #include <string>
 
-#include "transport/cluster_key.h"
+#include "transport/key_file.h"
 #include "wire/node.h"
 
 namespace flowring {
@@ -18,7 +18,10 @@ struct TransportConfig {
   NodeId node_id = kNoNode;
   /// The address to bind and to give to peers. Port 0 selects any free port.
   NodeAddress address{};
+  /// The KeyRing's identity.
   ClusterKey cluster_key{};
+  /// Has the keys of the links, and is reread when it changes. If empty, they use `cluster_key`.
+  std::filesystem::path key_file{};
   /// If false, every link of this node uses UDP.
   bool uses_shared_memory = true;
   /// The size of the largest IP packet to send.

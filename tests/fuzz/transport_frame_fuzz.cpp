@@ -1,5 +1,5 @@
 // Feeds datagrams to the frame parser and, as if they were authentic, to a link that is sending.
-// The input is a sequence of (16-bit size, datagram).
+// The input is a sequence of (16-bit size, datagram). The same input is also parsed as a key file.
 
 #include <algorithm>
 #include <vector>
@@ -49,10 +49,17 @@ void feed_datagrams(ByteSpan input) {
   }
 }
 
+void check_key_file_round_trip(std::string_view text) {
+  if (const std::optional<KeyRing> ring = parse_key_ring(text)) {
+    FLOWRING_CHECK(parse_key_ring(format_key_ring(*ring)) == ring);
+  }
+}
+
 }  // namespace
 }  // namespace flowring
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   flowring::feed_datagrams(std::as_bytes(std::span(data, size)));
+  flowring::check_key_file_round_trip({reinterpret_cast<const char*>(data), size});
   return 0;
 }

@@ -46,7 +46,9 @@ void print_transport_samples() {
                to_bytes(compute_address_node_id(kKey, {"", "192.0.2.1", 7000})));
   const FrameHeader header{.sender = 1, .receiver = 2, .sender_epoch = 3, .frame_number = 4};
   std::array<std::byte, kFrameOverhead + 8> frame{};
-  FrameCipher(kKey, header).encrypt_frame(header, frame);
+  FrameCipher({kKey}, header).encrypt_frame(header, frame);
+  print_sample("transport sample.authenticated_frame", frame);
+  FrameCipher({.secret = kKey, .encrypts_links = true}, header).encrypt_frame(header, frame);
   print_sample("transport sample.encrypted_frame", frame);
   fmt::print("transport sample.admin_token = {}\n", derive_admin_token(kKey));
 }

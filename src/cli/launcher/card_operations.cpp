@@ -99,7 +99,7 @@ bool is_host_replaced(const ClusterDirectory& directory, const json& members,
     replaces_lost_card |= member.value("replaces_lost_card", false);
   }
   if (!replaces_lost_card || !directory.has_host_state()) return false;
-  NodeProber prober(load_cluster_key(directory.get_key_path()), directory.load_host_state());
+  NodeProber prober(directory.get_key_path(), directory.load_host_state());
   return prober.probe_nodes(addresses).size() == addresses.size();
 }
 

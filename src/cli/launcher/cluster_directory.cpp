@@ -65,7 +65,7 @@ fs::path ClusterDirectory::get_pid_path(const std::string& process_name) const {
 }
 
 LocalMarker ClusterDirectory::get_original_marker() const {
-  return {path_ / "original", load_cluster_key(get_key_path())};
+  return {path_ / "original", load_identity_key(get_key_path())};
 }
 
 void ClusterDirectory::create_directories() const {
@@ -242,9 +242,9 @@ AdminClient ClusterDirectory::connect() const {
   if (const fs::path path = path_ / kControllerConfigFileName;
       !has_host_state() && fs::exists(path)) {
     const DaemonConfig config = load_daemon_config(path, MemberRole::kController);
-    return {config.controllers, load_cluster_key(get_key_path())};
+    return {config.controllers, get_key_path()};
   }
-  return {load_host_state().controllers, load_cluster_key(get_key_path())};
+  return {load_host_state().controllers, get_key_path()};
 }
 
 }  // namespace flowring

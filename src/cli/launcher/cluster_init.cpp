@@ -70,7 +70,7 @@ bool is_copy(const ClusterDirectory& directory) {
 
 bool is_only_host(const ClusterDirectory& directory) {
   return has_key(directory) &&
-         get_only_host_marker(directory.get_path(), load_cluster_key(directory.get_key_path()))
+         get_only_host_marker(directory.get_path(), load_identity_key(directory.get_key_path()))
              .is_valid();
 }
 
@@ -112,7 +112,7 @@ void initialize_cluster(const ClusterDirectory& directory, InitOptions options) 
   state.uses_etcd = state.previously_used_etcd = should_use_etcd(options.store, previous_state);
   state.is_initialized = true;
   state.start_generation = previous_state.start_generation;
-  const ClusterKey key = choose_key(directory, options.host);
+  const KeyRing keys = choose_key(directory, options.host);
   const FileDescriptor lock = claim_directory(directory);
   if (has_started_before(directory) && !options.is_forced) {
     throw std::runtime_error(fmt::format(
@@ -154,12 +154,12 @@ void initialize_cluster(const ClusterDirectory& directory, InitOptions options) 
     abandon_stores(directory, /*keeps_sqlite=*/false);
   }
   if (restored_index && !changes_store) mark_etcd_data_as_original(directory, *restored_index);
-  install_key(directory, key, state.address.ip_address);
+  install_key(directory, keys, state.address.ip_address);
   directory.save_host_state(state);
   if (!options.host.key_file.empty())
-    get_unused_key_marker(options.host.key_file, key).remove_file();
+    get_unused_key_marker(options.host.key_file, keys.identity).remove_file();
   directory.get_original_marker().create_file();
-  get_only_host_marker(directory.get_path(), key).create_file();
+  get_only_host_marker(directory.get_path(), keys.identity).create_file();
   fmt::print(
       "initialized a cluster with {} at address={}: start it with `flowring up`\ndirectory: {}\n",
       get_store_name(state), state.address.ip_address, directory.get_path().string());
@@ -170,7 +170,7 @@ void initialize_controller(const fs::path& config_path) {
   // Relative paths in the file start at its directory.
   const fs::path base_path = fs::absolute(config_path).parent_path();
   const fs::path data_directory = base_path / config.controller.data_directory;
-  const ClusterKey key = load_cluster_key(base_path / config.key_file);
+  const ClusterKey key = load_identity_key(base_path / config.key_file);
   fs::create_directories(data_directory);
   get_only_host_marker(data_directory, key).create_file();
   fmt::print("controller {} creates a cluster if its store is empty\n", config.id);
@@ -211,15 +211,15 @@ bool install_first_host_key(const ClusterDirectory& directory, const HostOptions
       has_started_before(directory) && !fs::exists(directory.get_path() / "original") &&
       state.uses_etcd == previous_state.uses_etcd && !has_controller_peers(state) &&
       fs::exists(directory.get_path() / (state.uses_etcd ? "etcd-1" : "metadata.db"));
-  const ClusterKey key = choose_key(directory, options);
-  install_key(directory, key, state.address.ip_address);
+  const KeyRing keys = choose_key(directory, options);
+  install_key(directory, keys, state.address.ip_address);
   // On loopback, `up` needs no marker, and the key can still create a cluster elsewhere.
   const bool is_unused =
       is_generated ||
       (!options.key_file.empty() && !is_loopback_address(state.address.ip_address) &&
-       get_unused_key_marker(options.key_file, key).remove_file());
+       get_unused_key_marker(options.key_file, keys.identity).remove_file());
   if (is_unused || has_unmarked_store)
-    get_only_host_marker(directory.get_path(), key).create_file();
+    get_only_host_marker(directory.get_path(), keys.identity).create_file();
   if (!is_copy(directory)) directory.get_original_marker().create_file();
   return is_unused;
 }

@@ -160,11 +160,10 @@ void abandon_stores(const ClusterDirectory& directory, bool keeps_sqlite) {
   sync_directory(directory.get_path());
 }
 
-ClusterKey choose_key(const ClusterDirectory& directory, const HostOptions& options) {
-  if (!options.key_file.empty()) return load_cluster_key(options.key_file);
-  return std::filesystem::exists(directory.get_key_path())
-             ? load_cluster_key(directory.get_key_path())
-             : generate_cluster_key();
+KeyRing choose_key(const ClusterDirectory& directory, const HostOptions& options) {
+  if (!options.key_file.empty()) return load_key_ring(options.key_file);
+  return std::filesystem::exists(directory.get_key_path()) ? load_key_ring(directory.get_key_path())
+                                                           : KeyRing{generate_cluster_key()};
 }
 
 }  // namespace flowring

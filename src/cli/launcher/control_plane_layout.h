@@ -41,6 +41,6 @@ std::string place_control_plane(const ClusterDirectory& directory, const StoreOp
 void abandon_stores(const ClusterDirectory& directory, bool keeps_sqlite);
 
 /// Returns the options' key, else the directory's, else a new one.
-ClusterKey choose_key(const ClusterDirectory& directory, const HostOptions& options);
+KeyRing choose_key(const ClusterDirectory& directory, const HostOptions& options);
 
 }  // namespace flowring

@@ -45,13 +45,13 @@ WaitRecord load_wait_record(const ClusterDirectory& directory) {
 
 /// Returns each controller's GET /v1/etcd-wait, or an empty object if it does not answer.
 std::vector<json> query_controllers(const ClusterDirectory& directory, const HostState& state) {
-  const ClusterKey key = load_cluster_key(directory.get_key_path());
   std::vector<std::future<json>> requests;
   requests.reserve(state.controllers.size());
   for (const NodeAddress& controller : state.controllers) {
     requests.push_back(std::async(std::launch::async, [&] {
       try {
-        return AdminClient({controller}, key).call_any_controller("/v1/etcd-wait", {}, 1s);
+        return AdminClient({controller}, directory.get_key_path())
+            .call_any_controller("/v1/etcd-wait", {}, 1s);
       } catch (const HttpError&) {
         return json::object();
       }

@@ -70,7 +70,7 @@ bool contains_card(const Cards& cards, CardId id, const NodeAddress& address) {
 class CopyInspection {
  public:
   CopyInspection(const ClusterDirectory& directory, const HostState& host, const Cards& cards)
-      : prober_(load_cluster_key(directory.get_key_path()), host) {
+      : prober_(directory.get_key_path(), host) {
     std::vector<NodeAddress> addresses;
     std::ranges::transform(cards, std::back_inserter(addresses), &DaemonConfig::address);
     std::map<NodeId, RingVersion> versions = prober_.probe_nodes(addresses);
@@ -124,7 +124,7 @@ class CopyInspection {
       if (card.state != MemberState::kDraining) addresses.push_back(card.address);
     }
     // A new prober gets no late reply to an earlier probe.
-    NodeProber(load_cluster_key(directory.get_key_path()), host).probe_nodes(addresses, nodes_);
+    NodeProber(directory.get_key_path(), host).probe_nodes(addresses, nodes_);
   }
 
   /// Returns nothing if `surviving_nodes` have a complete copy of each of the cards' partitions.
@@ -227,7 +227,7 @@ void drain_local_cards(const ClusterDirectory& directory, const HostState& state
                        const Cards& daemons) {
   Cards cards = select_running_service_cards(directory, daemons);
   if (cards.empty()) return;
-  AdminClient client(state.controllers, load_cluster_key(directory.get_key_path()));
+  AdminClient client(state.controllers, directory.get_key_path());
   bool has_printed_progress = false;
   for (ProgressTimer timer; !(cards = select_running_service_cards(directory, daemons)).empty();
        std::this_thread::sleep_for(kRetryInterval)) {

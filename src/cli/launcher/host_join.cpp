@@ -129,7 +129,7 @@ void start_host_services(const ClusterDirectory& directory, const DaemonConfig& 
   state.controllers = source.controllers;
   state.uses_etcd = false;
   state.etcd_members.clear();
-  state.runs_relays = !is_relay_listening(load_cluster_key(directory.get_key_path()), state, 0);
+  state.runs_relays = !is_relay_listening(load_identity_key(directory.get_key_path()), state, 0);
   reserve_relay_ports(state, launch.get_ports());
   launch.start_relays();
   if (const std::optional<std::size_t> index = find_local_controller(state)) {
@@ -232,7 +232,7 @@ void join_cluster(const ClusterDirectory& directory, const JoinOptions& options)
   const HostOptions& host = options.host;
   const Machine machine = inspect_machine();
   const CardCounts counts = get_card_counts(host, machine);
-  const ClusterKey key = load_cluster_key(host.key_file);
+  const KeyRing keys = load_key_ring(host.key_file);
   const NodeAddress seed = resolve_endpoint(options.controller, kDefaultPort);
   HostState state;
   state.address = choose_host_address(host, find_source_address(seed));
@@ -249,11 +249,11 @@ void join_cluster(const ClusterDirectory& directory, const JoinOptions& options)
                        .transport = host.transport.value_or(""),
                        .mtu = host.mtu.value_or(0)};
   FileDescriptor lock = claim_directory(directory);
-  install_key(directory, key, state.address.ip_address);
+  install_key(directory, keys, state.address.ip_address);
 
   Launch launch(directory, state, host.timeout_s);
   fmt::print(stderr, "contacting {}\n", format_admin_url(seed));
-  AdminClient client(list_known_controllers(directory, seed), key);
+  AdminClient client(list_known_controllers(directory, seed), directory.get_key_path());
   json files;
   try {
     launch.wait_until(
@@ -265,8 +265,8 @@ void join_cluster(const ClusterDirectory& directory, const JoinOptions& options)
     fmt::print(stderr, "warning: starting with the options of the last `join`: {}\n", error.what());
   }
   const bool has_contact = !files.is_null();
-  get_unused_key_marker(host.key_file, key).remove_file();
-  get_only_host_marker(directory.get_path(), key).remove_file();
+  get_unused_key_marker(host.key_file, keys.identity).remove_file();
+  get_only_host_marker(directory.get_path(), keys.identity).remove_file();
   const DaemonConfig source = has_contact ? install_controller_config(directory, files)
                                           : load_installed_controller_config(directory);
   copy_cluster_options(source, pending, state);
@@ -284,9 +284,9 @@ void join_cluster(const ClusterDirectory& directory, const JoinOptions& options)
   directory.save_host_state(state);
   pending.min_timeouts = select_raisable_timeouts(
       choose_timeouts(machine, count_cards_per_core(machine, state.cpu_layout, counts),
-                      has_contact
-                          ? measure_min_round_trip(key, state.address.ip_address, source.address)
-                          : Duration{}),
+                      has_contact ? measure_min_round_trip(directory.get_key_path(),
+                                                           state.address.ip_address, source.address)
+                                  : Duration{}),
       source.controller);
   const StartOutcome outcome = finish_host_start(
       directory, host, pending, /*may_need_other_hosts=*/true, state, launch, std::move(lock));

@@ -99,14 +99,17 @@ FileDescriptor claim_directory(const ClusterDirectory& directory) {
   return lock;
 }
 
-void install_key(const ClusterDirectory& directory, const ClusterKey& key,
+void install_key(const ClusterDirectory& directory, const KeyRing& keys,
                  const std::string& ip_address) {
   const std::filesystem::path key_path = directory.get_key_path();
-  if (!std::filesystem::exists(key_path) || load_cluster_key(key_path) != key) {
+  if (std::filesystem::exists(key_path) && load_identity_key(key_path) == keys.identity) {
+    update_key_file(key_path, keys);  // A --key-file from before a rotation changes nothing.
+  } else {
     std::filesystem::remove(key_path);
-    save_cluster_key(key, key_path);
+    save_key_ring(keys, key_path);
   }
-  write_tls_files(key, ip_address, directory.get_tls_files());
+  write_tls_files(key_path, ip_address, directory.get_tls_files());
+  directory.get_tls_files().remove_outdated_readers();
 }
 
 std::string install_policy(const ClusterDirectory& directory, const std::string& policy_text) {

@@ -43,7 +43,7 @@ std::string find_stopped_host(const ClusterDirectory& directory, const NodeAddre
 [[nodiscard]] FileDescriptor claim_directory(const ClusterDirectory& directory);
 
 /// Stores `key` and the certificates of `ip_address` in the directory.
-void install_key(const ClusterDirectory& directory, const ClusterKey& key,
+void install_key(const ClusterDirectory& directory, const KeyRing& keys,
                  const std::string& ip_address);
 
 /// Stores the policy of this start, and returns the value of the controllers' `policy_file`.

@@ -35,7 +35,7 @@ AdminClient HostStarter::connect_to_all() const {
   std::vector<NodeAddress> controllers = state_.controllers;
   std::rotate(controllers.begin(), std::ranges::find(controllers, watcher_.get_report().controller),
               controllers.end());
-  return {controllers, load_cluster_key(directory_.get_key_path())};
+  return {controllers, directory_.get_key_path()};
 }
 
 void HostStarter::ensure_client_config() const {

@@ -312,6 +312,8 @@ void Launch::restart_etcd_member(std::size_t member_index) {
     }
     mark_etcd_data_as_original(directory_, member_index);
   }
+  // Read before the start, so that a concurrent change causes another restart.
+  const std::string authority_text = read_text_file(directory_.get_tls_files().authority);
   // A process inherits the CPUs of the thread that starts it.
   std::async(std::launch::async, [&] {
     const std::vector<int> cpus =
@@ -319,6 +321,7 @@ void Launch::restart_etcd_member(std::size_t member_index) {
     if (!cpus.empty()) set_thread_cpus(cpus);
     replace_process(name, "etcd", make_etcd_arguments(directory_, state_, member_index), true);
   }).get();
+  directory_.get_tls_files().record_reader(name, authority_text);
   raise_session_priority(processes_.at(name).pid);
 }
 
@@ -328,7 +331,7 @@ void Launch::start_relays() {
 }
 
 void Launch::wait_until_relays_listen() const {
-  const ClusterKey key = load_cluster_key(directory_.get_key_path());
+  const ClusterKey key = load_identity_key(directory_.get_key_path());
   for (std::uint32_t index = 0; index < count_local_relays(state_); ++index) {
     const std::string name = get_relay_process_name(state_, index);
     if (!processes_.contains(name)) continue;

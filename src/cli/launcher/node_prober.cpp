@@ -10,10 +10,11 @@ constexpr Duration kDiscoveryInterval = 250ms;
 
 }  // namespace
 
-NodeProber::NodeProber(const ClusterKey& key, const HostState& state)
+NodeProber::NodeProber(const std::filesystem::path& key_path, const HostState& state)
     : transport_({.node_id = generate_node_id(),
                   .address = {.host = state.address.host, .ip_address = state.address.ip_address},
-                  .cluster_key = key,
+                  .cluster_key = load_identity_key(key_path),
+                  .key_file = key_path,
                   .uses_shared_memory = state.transport == "auto",
                   .mtu = state.mtu}) {}
 

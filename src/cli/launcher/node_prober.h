@@ -14,7 +14,7 @@ namespace flowring {
 /// Queries cards and controllers directly, so it needs no leader. Not thread-safe.
 class NodeProber {
  public:
-  NodeProber(const ClusterKey& key, const HostState& state);
+  NodeProber(const std::filesystem::path& key_path, const HostState& state);
 
   /// Returns the ring version of each node at `addresses` that answers within a second.
   /// Announces to them that `stopping_nodes` are about to stop.

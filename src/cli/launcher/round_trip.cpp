@@ -30,11 +30,12 @@ std::optional<Duration> measure_round_trip(Transport& transport, const NodeAddre
 
 }  // namespace
 
-Duration measure_min_round_trip(const ClusterKey& key, const std::string& ip_address,
-                                const NodeAddress& peer) {
+Duration measure_min_round_trip(const std::filesystem::path& key_path,
+                                const std::string& ip_address, const NodeAddress& peer) {
   Transport transport({.node_id = generate_node_id(),
                        .address = {.host = {}, .ip_address = ip_address},
-                       .cluster_key = key,
+                       .cluster_key = load_identity_key(key_path),
+                       .key_file = key_path,
                        .uses_shared_memory = false});
   std::optional<Duration> minimum;
   for (TimePoint deadline = Clock::now() + kFirstAnswerTimeout; Clock::now() < deadline;) {

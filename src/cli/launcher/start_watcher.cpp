@@ -41,10 +41,11 @@ bool runs_card(const ClusterDirectory& directory) {
 }  // namespace
 
 StartWatcher::StartWatcher(const ClusterDirectory& directory, const HostState& state)
-    : directory_(directory), state_(state), key_(load_cluster_key(directory.get_key_path())) {}
+    : directory_(directory), state_(state) {}
 
 StartReport StartWatcher::query_controller(const NodeAddress& controller) const {
-  const json reply = AdminClient({controller}, key_).call_any_controller("/v1/leader", {}, 1s);
+  const json reply = AdminClient({controller}, directory_.get_key_path())
+                         .call_any_controller("/v1/leader", {}, 1s);
   return {.controller = controller,
           .cluster_id = reply.at("cluster_id"),
           .start_generation = reply.at("start_generation"),

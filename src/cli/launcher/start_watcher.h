@@ -36,7 +36,7 @@ class StartWatcher {
 
   const StartReport& get_report() const { return report_; }
   /// Returns a client of the controller that gave the report.
-  AdminClient connect() const { return {{report_.controller}, key_}; }
+  AdminClient connect() const { return {{report_.controller}, directory_.get_key_path()}; }
   /// How long the current wait reason has lasted, or 0 without one.
   Duration get_wait_duration() const;
 
@@ -46,7 +46,6 @@ class StartWatcher {
 
   const ClusterDirectory& directory_;
   const HostState& state_;
-  const ClusterKey key_;
   StartReport report_;
   TimePoint reason_time_;
   std::string printed_reason_;

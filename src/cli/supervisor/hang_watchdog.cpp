@@ -55,7 +55,7 @@ void watch_for_hangs(const std::stop_token& stop_token, const ClusterDirectory& 
     const ProcessHandle process = read_pid_file(directory.get_pid_path(process_name));
     if (!is_running(process)) continue;
     try {
-      const ClusterKey key = load_cluster_key(directory.get_key_path());
+      const ClusterKey key = load_identity_key(directory.get_key_path());
       const NodeId node_id = compute_address_node_id(key, load_address(directory, process_name));
       detector.record_response();
       while (!stop_token.stop_requested() && is_running(process)) {

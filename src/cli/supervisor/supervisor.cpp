@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "admin/http_error.h"
+#include "cli/launcher/key_sync.h"
 #include "cli/launcher/launch.h"
 #include "cli/supervisor/hang_watchdog.h"
 #include "cli/supervisor/restart_backoff.h"
@@ -194,6 +195,10 @@ void run_supervisor(const ClusterDirectory& directory, const std::string& own_na
       std::this_thread::sleep_for(kScanInterval);
     }
   });
+  std::jthread key_follower;
+  if (own_name == kSupervisorProcessName) {
+    key_follower = std::jthread(follow_key_rotations, std::cref(directory), directory.connect());
+  }
   Supervisor(directory, own_name).run_until_replaced();
 }
 

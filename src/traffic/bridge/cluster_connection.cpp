@@ -31,7 +31,7 @@ ClusterConnection::ClusterConnection(std::filesystem::path directory, const Clie
 }
 
 ClusterConnection::Credentials ClusterConnection::load_credentials() const {
-  return {load_client_config(directory_), load_cluster_key(directory_ / "cluster.key")};
+  return {load_client_config(directory_), load_identity_key(directory_ / "cluster.key")};
 }
 
 bool ClusterConnection::run_check(TimePoint now) {

@@ -7,7 +7,7 @@
 #include "base/clock.h"
 #include "client/client_config.h"
 #include "flowring/client.h"
-#include "transport/cluster_key.h"
+#include "transport/key_file.h"
 
 namespace flowring::bridge {
 

@@ -68,6 +68,8 @@ bool HostRelay::receive_local_messages() {
   shared_memory_.release_closed_links();
   if (context_.now >= next_socket_poll_time_) {
     next_socket_poll_time_ = context_.now + kSocketPollInterval;
+    udp_.refresh_keys();
+    local_context_.keys.refresh_ring(context_.now);
     shared_memory_.poll_sockets(messages_);
     for (const PeerEvent& event : std::exchange(local_context_.pending_events, {})) {
       writers_.erase(event.peer);

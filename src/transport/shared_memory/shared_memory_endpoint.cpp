@@ -69,7 +69,7 @@ SharedMemoryLink* SharedMemoryEndpoint::open_link(NodeId peer) {
   }
   const FileDescriptor link_file = create_memory_file<LinkMemory>("flowring-link");
   auto memory = map_memory_file<LinkMemory>(link_file);
-  send_hello(socket, make_hello(config.cluster_key, config.node_id, peer),
+  send_hello(socket, make_hello(context_.keys.get_ring().current.secret, config.node_id, peer),
              std::array{status_file_.get(), wakeup_event_.get(), link_file.get()});
   watch_descriptor(socket, EPOLLIN | EPOLLRDHUP);
   return &add_link(peer, SharedMemoryLink::kConnector, std::move(socket), std::move(memory));
@@ -209,14 +209,15 @@ void SharedMemoryEndpoint::accept_link(int descriptor, std::vector<InboundMessag
     return;
   }
   FileDescriptor socket = std::move(sockets_awaiting_hello_.extract(descriptor).mapped());
-  if (!validate_hello(received)) {
+  const std::optional<ClusterKey> key = validate_hello(received);
+  if (!key) {
     return;
   }
   const NodeId peer = received.hello.sender;
   end_closed_links(peer, messages);
   auto memory = map_memory_file<LinkMemory>(received.link_file);
   auto peer_status = map_memory_file<NodeStatus>(received.status_file);
-  send_hello(socket, make_hello(context_.config.cluster_key, context_.config.node_id, peer),
+  send_hello(socket, make_hello(*key, context_.config.node_id, peer),
              std::array{status_file_.get(), wakeup_event_.get()});
   SharedMemoryLink& link =
       add_link(peer, SharedMemoryLink::kAcceptor, std::move(socket), std::move(memory));
@@ -237,13 +238,16 @@ bool SharedMemoryEndpoint::end_closed_links(NodeId peer, std::vector<InboundMess
   return false;
 }
 
-bool SharedMemoryEndpoint::validate_hello(const ReceivedHello& received) {
+std::optional<ClusterKey> SharedMemoryEndpoint::validate_hello(const ReceivedHello& received) {
   if (received.status != ReceivedHello::Status::kReceived) {
-    return false;
+    return std::nullopt;
   }
   const LinkHello& hello = received.hello;
-  if (hello == make_hello(context_.config.cluster_key, hello.sender, context_.config.node_id)) {
-    return received.wakeup_event.is_open();  // Absent if this process is out of descriptors.
+  for (const AccessKey& key : context_.keys.get_ring().list_keys()) {
+    if (hello == make_hello(key.secret, hello.sender, context_.config.node_id)) {
+      // The event is absent if this process is out of descriptors.
+      return received.wakeup_event.is_open() ? std::optional(key.secret) : std::nullopt;
+    }
   }
   ++context_.counters.shared_memory_rejected_handshakes;
   if (hello.version != kTransportVersion) {
@@ -252,7 +256,7 @@ bool SharedMemoryEndpoint::validate_hello(const ReceivedHello& received) {
     context_.log_warning(LinkContext::Warning::kAuthentication,
                          "rejected a shared memory link without proof of the cluster key");
   }
-  return false;
+  return std::nullopt;
 }
 
 /// Consumes the acceptor's hello or notifications. Returns false if the handshake failed.

@@ -59,7 +59,8 @@ class SharedMemoryEndpoint {
   void accept_connections(std::vector<InboundMessage>& messages);
   void accept_link(int descriptor, std::vector<InboundMessage>& messages);
   bool end_closed_links(NodeId peer, std::vector<InboundMessage>& messages);
-  bool validate_hello(const ReceivedHello& received);
+  /// Returns the key that `received` proves, or nothing if it is invalid.
+  std::optional<ClusterKey> validate_hello(const ReceivedHello& received);
   bool read_socket(SharedMemoryLink& link);
   SharedMemoryLink& add_link(NodeId peer, SharedMemoryLink::Side side, FileDescriptor socket,
                              SharedMapping<LinkMemory> memory);

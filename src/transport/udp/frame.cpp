@@ -28,17 +28,19 @@ bool is_consistent(const FrameHeader& header, std::size_t body_size) {
 
 using Tag = std::array<std::uint8_t, kFrameTagSize>;
 
-/// Encrypts or decrypts the body in place, with the header as additional authenticated data.
+/// Encrypts or decrypts the body in place if `encrypts_body`. The other bytes before the tag are
+/// additional authenticated data.
 Tag transform_body(aes_gcm_enc_dec_t transform, const gcm_key_data& key_schedule,
-                   const FrameHeader& header, std::span<std::byte> datagram) {
+                   bool encrypts_body, const FrameHeader& header, std::span<std::byte> datagram) {
+  const std::size_t encrypted_size = encrypts_body ? datagram.size() - kFrameOverhead : 0;
   std::array<std::uint8_t, 12> nonce{};
   std::memcpy(nonce.data(), &header.frame_number, sizeof(header.frame_number));
   auto* const bytes = reinterpret_cast<std::uint8_t*>(datagram.data());
   std::uint8_t* const body = bytes + sizeof(FrameHeader);
   gcm_context_data context{};
   Tag tag{};
-  transform(&key_schedule, &context, body, body, datagram.size() - kFrameOverhead, nonce.data(),
-            bytes, sizeof(FrameHeader), tag.data(), tag.size());
+  transform(&key_schedule, &context, body, body, encrypted_size, nonce.data(), bytes,
+            datagram.size() - kFrameTagSize - encrypted_size, tag.data(), tag.size());
   return tag;
 }
 
@@ -63,23 +65,24 @@ ParsedFrame parse_frame(ByteSpan datagram) {
 }
 
 // With VPCLMULQDQ, intel-ipsec-mb is three times as fast as OpenSSL 3.0 (journal/udp-link.md).
-FrameCipher::FrameCipher(const ClusterKey& cluster_key, const FrameHeader& header)
-    : key_schedule_(new gcm_key_data, destroy_key_schedule) {
+FrameCipher::FrameCipher(const AccessKey& key, const FrameHeader& header)
+    : key_schedule_(new gcm_key_data, destroy_key_schedule), encrypts_body_(key.encrypts_links) {
   const std::array<std::uint64_t, 3> context{header.sender, header.receiver, header.sender_epoch};
-  const DerivedKey key = derive_key(cluster_key, "udp frame", to_bytes(context));
-  IMB_AES128_GCM_PRE(get_cipher_manager(), key.data(), key_schedule_.get());
+  const DerivedKey frame_key = derive_key(
+      key.secret, encrypts_body_ ? "encrypted udp frame" : "udp frame", to_bytes(context));
+  IMB_AES128_GCM_PRE(get_cipher_manager(), frame_key.data(), key_schedule_.get());
 }
 
 void FrameCipher::encrypt_frame(const FrameHeader& header, std::span<std::byte> datagram) const {
   std::memcpy(datagram.data(), &header, sizeof(header));
-  const Tag tag =
-      transform_body(get_cipher_manager()->gcm128_enc, *key_schedule_, header, datagram);
+  const Tag tag = transform_body(get_cipher_manager()->gcm128_enc, *key_schedule_, encrypts_body_,
+                                 header, datagram);
   std::memcpy(datagram.last(kFrameTagSize).data(), tag.data(), tag.size());
 }
 
 bool FrameCipher::decrypt_frame(const FrameHeader& header, std::span<std::byte> datagram) const {
-  const Tag tag =
-      transform_body(get_cipher_manager()->gcm128_dec, *key_schedule_, header, datagram);
+  const Tag tag = transform_body(get_cipher_manager()->gcm128_dec, *key_schedule_, encrypts_body_,
+                                 header, datagram);
   return CRYPTO_memcmp(datagram.last(kFrameTagSize).data(), tag.data(), tag.size()) == 0;
 }
 

@@ -6,10 +6,11 @@
 #include <memory>
 #include <span>
 
-#include "transport/cluster_key.h"
+#include "transport/key_ring.h"
 #include "wire/message.h"
 
-// A frame is one UDP datagram: a FrameHeader, an encrypted body, and the AES-GCM tag of both.
+// A frame is one UDP datagram: a FrameHeader, a body, and the AES-GCM tag of both. The body is
+// encrypted if the frame's AccessKey requires that.
 
 struct gcm_key_data;
 
@@ -23,7 +24,7 @@ using LinkEpoch = std::uint32_t;
 inline constexpr LinkEpoch kNoEpoch = 0;
 
 /// Only kStream has a body and a `sender_epoch`.
-enum class FrameType : std::uint16_t {
+enum class FrameType : std::uint8_t {
   kStream = 1,
   kReset = 2,  ///< The sender has no link that matches `receiver_epoch`.
   /// The sender's transport was destroyed. For a link through the relays, `receiver_epoch` is its
@@ -33,11 +34,23 @@ enum class FrameType : std::uint16_t {
   kAnnounce = 5,  ///< Answers the query `receiver_epoch`.
 };
 
+/// The low 4 bits of an AccessKey's generation.
+using KeyId = std::uint8_t;
+inline KeyId get_key_id(const AccessKey& key) { return key.generation & 0xFU; }
+
 struct FrameHeader {
+  KeyId get_used_key_id() const { return key_ids & 0xFU; }
+  KeyId get_newest_key_id() const { return key_ids >> 4U; }
+  void set_key_ids(const AccessKey& used_key, const KeyRing& ring) {
+    key_ids = get_key_id(used_key) | get_key_id(ring.get_newest_key()) << 4U;
+  }
+
   // `magic` and `version` keep their offsets in every version.
   std::uint32_t magic = kFrameMagic;
   std::uint16_t version = kTransportVersion;
   FrameType type = FrameType::kStream;
+  /// Of the frame's key, and above it of the sender's newest key.
+  std::uint8_t key_ids = 0;
   NodeId sender = kNoNode;
   NodeId receiver = kNoNode;
   LinkEpoch sender_epoch = kNoEpoch;
@@ -61,12 +74,12 @@ struct ParsedFrame {
 /// Checks the structure of `datagram`, but not its tag. `datagram` needs no alignment.
 ParsedFrame parse_frame(ByteSpan datagram);
 
-/// Encrypts or decrypts the frames of one (`sender`, `receiver`, `sender_epoch`). Not thread-safe.
+/// Protects the frames of one (`key`, `sender`, `receiver`, `sender_epoch`). Not thread-safe.
 class FrameCipher {
  public:
-  FrameCipher(const ClusterKey& cluster_key, const FrameHeader& header);
+  FrameCipher(const AccessKey& key, const FrameHeader& header);
 
-  /// Writes `header` to the start of `datagram`, encrypts the body, and writes the tag to its end.
+  /// Writes `header` to the start of `datagram`, may encrypt the body, and ends it with the tag.
   void encrypt_frame(const FrameHeader& header, std::span<std::byte> datagram) const;
   /// `header` is the result of parse_frame() for `datagram`. Returns false if the tag is wrong,
   /// which leaves the body undefined.
@@ -74,6 +87,7 @@ class FrameCipher {
 
  private:
   std::unique_ptr<gcm_key_data, void (*)(gcm_key_data*)> key_schedule_;
+  bool encrypts_body_;
 };
 
 /// Accepts each frame number at most once.

@@ -16,6 +16,8 @@ constexpr Duration kActivityTimeout = std::chrono::milliseconds(40);
 /// not in the socket, where it would delay control messages.
 constexpr std::size_t kReceiveByteBudget = std::size_t{768} * 1024;
 constexpr std::size_t kMaxReceiveBatchCount = 8;
+/// How long a frame with the previous key delays that key's retirement.
+constexpr Duration kPreviousKeyTimeout = std::chrono::seconds(3);
 
 }  // namespace
 
@@ -24,7 +26,6 @@ struct UdpEndpoint::UdpLink final : Link {
       : endpoint(owner),
         header(first_header),
         address(peer_address),
-        send_cipher(owner.context_.config.cluster_key, first_header),
         streams(owner.socket_.get_max_datagram_size() - kFrameOverhead) {}
 
   bool send_message(Channel channel, MessageParts parts) override {
@@ -48,7 +49,10 @@ struct UdpEndpoint::UdpLink final : Link {
   bool is_readable = false;               ///< True exactly while in `readable_links_`.
   FrameHeader header;                     ///< Of the last frame sent.
   SocketAddress address;
-  FrameCipher send_cipher;
+  std::optional<FrameCipher> send_cipher;  ///< Set by add_link().
+  /// The `key_ids` of the frames that need only `receive_cipher`. refresh_keys() clears it.
+  std::optional<std::uint8_t> verified_key_ids;
+  std::optional<KeyId> peer_newest_key_id;
   std::optional<FrameCipher> receive_cipher;  ///< Set together with `header.receiver_epoch`.
   ReliableLink streams;
   ReplayWindow replay_window;
@@ -62,7 +66,7 @@ UdpEndpoint::~UdpEndpoint() {
     return;
   }
   for (const auto& [peer, link] : links_) {
-    send_unlinked_frame(FrameType::kExit, peer, kNoEpoch, link->address);
+    send_unlinked_frame(FrameType::kExit, peer, kNoEpoch, link->address, choose_send_key(*link));
   }
   socket_.flush_datagrams();
 }
@@ -94,13 +98,69 @@ UdpEndpoint::UdpLink& UdpEndpoint::add_link(NodeId peer, const SocketAddress& ad
   FLOWRING_CHECK(last_epoch_ < std::numeric_limits<LinkEpoch>::max());  // A key must not repeat.
   const FrameHeader header{
       .sender = context_.config.node_id, .receiver = peer, .sender_epoch = ++last_epoch_};
-  return *links_.emplace(peer, std::make_unique<UdpLink>(*this, header, address)).first->second;
+  UdpLink& link =
+      *links_.emplace(peer, std::make_unique<UdpLink>(*this, header, address)).first->second;
+  update_send_key(link);
+  return link;
+}
+
+const AccessKey* UdpEndpoint::find_key(KeyId key_id) const {
+  const KeyRing& ring = context_.keys.get_ring();
+  if (key_id == get_key_id(ring.current)) {
+    return &ring.current;
+  }
+  return ring.accepted && key_id == get_key_id(*ring.accepted) ? &*ring.accepted : nullptr;
+}
+
+/// A client with its own copy of the key file may lack the current key.
+const AccessKey& UdpEndpoint::choose_send_key(const UdpLink& link) const {
+  const KeyRing& ring = context_.keys.get_ring();
+  const AccessKey* previous_key = ring.find_previous_key();
+  return previous_key != nullptr && link.peer_newest_key_id == get_key_id(*previous_key)
+             ? *previous_key
+             : ring.current;
+}
+
+/// The frame numbers continue, so no nonce repeats if the link returns to a key.
+void UdpEndpoint::update_send_key(UdpLink& link) {
+  const AccessKey& key = choose_send_key(link);
+  link.header.set_key_ids(key, context_.keys.get_ring());
+  link.send_cipher.emplace(key, link.header);
+}
+
+void UdpEndpoint::refresh_keys() {
+  const bool has_changed = context_.keys.refresh_ring(context_.now);
+  // During a rotation, one frame of each link in each interval shows which key the peer uses.
+  if (!has_changed && (!context_.keys.get_ring().accepted || context_.now < next_key_check_time_)) {
+    return;
+  }
+  next_key_check_time_ = context_.now + kKeyRefreshInterval;
+  for (const auto& [peer, link] : links_) {
+    link->verified_key_ids.reset();
+    if (has_changed) {
+      update_send_key(*link);
+    }
+  }
+}
+
+void UdpEndpoint::record_previous_key_use(const UdpLink& link) {
+  previous_key_deadline_ = context_.now + kPreviousKeyTimeout;
+  if (&choose_send_key(link) != &context_.keys.get_ring().current) {
+    context_.log_warning(LinkContext::Warning::kKey,
+                         fmt::format("{} lacks the new cluster key", link.address.to_string()));
+  }
+}
+
+bool UdpEndpoint::has_peer_with_previous_key() const {
+  return context_.now < previous_key_deadline_ &&
+         context_.keys.get_ring().find_previous_key() != nullptr;
 }
 
 void UdpEndpoint::remove_peer(NodeId peer) {
   if (UdpLink* link = find_udp_link(peer)) {
     if (link->receive_cipher) {
-      send_unlinked_frame(FrameType::kReset, peer, link->header.receiver_epoch, link->address);
+      send_unlinked_frame(FrameType::kReset, peer, link->header.receiver_epoch, link->address,
+                          choose_send_key(*link));
     }
     close_link(*link);
   }
@@ -135,7 +195,8 @@ void UdpEndpoint::discover_peer(const NodeAddress& address) {
   if (query == discovery_queries_.end()) {
     query = discovery_queries_.emplace(++last_query_id_, address).first;
   }
-  send_unlinked_frame(FrameType::kDiscover, kNoNode, query->first, *socket_address);
+  send_unlinked_frame(FrameType::kDiscover, kNoNode, query->first, *socket_address,
+                      context_.keys.get_ring().current);
 }
 
 void UdpEndpoint::announce_exit(NodeId peer, const NodeAddress& address,
@@ -144,7 +205,8 @@ void UdpEndpoint::announce_exit(NodeId peer, const NodeAddress& address,
     return;
   }
   if (const auto socket_address = parse_peer_address(address)) {
-    send_unlinked_frame(FrameType::kExit, peer, final_offset, *socket_address);
+    send_unlinked_frame(FrameType::kExit, peer, final_offset, *socket_address,
+                        context_.keys.get_ring().current);
   }
 }
 
@@ -179,32 +241,47 @@ void UdpEndpoint::handle_datagram(const ReceivedDatagram& datagram) {
   }
 
   UdpLink* link = find_udp_link(header.sender);
-  if (link != nullptr && link->receive_cipher &&
-      header.sender_epoch == link->header.receiver_epoch) {
-    if (decrypt_datagram(*link->receive_cipher, header, datagram)) {
+  const bool is_open_link =
+      link != nullptr && link->receive_cipher && header.sender_epoch == link->header.receiver_epoch;
+  if (is_open_link && header.key_ids == link->verified_key_ids) [[likely]] {
+    if (decrypt_datagram(&*link->receive_cipher, header, datagram)) {
       handle_stream_frame(*link, frame, datagram);
     }
     return;
   }
-  FrameCipher receive_cipher(context_.config.cluster_key, header);
-  if (!decrypt_datagram(receive_cipher, header, datagram)) {
+  const AccessKey* key = find_key(header.get_used_key_id());
+  std::optional<FrameCipher> receive_cipher;
+  if (!decrypt_datagram(key == nullptr ? nullptr : &receive_cipher.emplace(*key, header), header,
+                        datagram)) {
     return;
   }
   if (header.type != FrameType::kStream) {
-    handle_unlinked_frame(header, *datagram.source);
-  } else if (UdpLink* accepted_link = accept_epoch(header, datagram)) {
-    accepted_link->header.receiver_epoch = header.sender_epoch;
-    accepted_link->receive_cipher = std::move(receive_cipher);
-    handle_stream_frame(*accepted_link, frame, datagram);
-  } else {
-    ++context_.counters.udp_dropped_closed_link;
-    send_unlinked_frame(FrameType::kReset, header.sender, header.sender_epoch, *datagram.source);
+    handle_unlinked_frame(header, *datagram.source, *key);
+    return;
   }
+  link = is_open_link ? link : accept_epoch(header, datagram);
+  if (link == nullptr) {
+    ++context_.counters.udp_dropped_closed_link;
+    send_unlinked_frame(FrameType::kReset, header.sender, header.sender_epoch, *datagram.source,
+                        *key);
+    return;
+  }
+  link->header.receiver_epoch = header.sender_epoch;
+  link->receive_cipher = std::move(receive_cipher);
+  link->verified_key_ids = header.key_ids;
+  link->peer_newest_key_id = header.get_newest_key_id();
+  if (get_key_id(choose_send_key(*link)) != link->header.get_used_key_id()) {
+    update_send_key(*link);
+  }
+  if (key == context_.keys.get_ring().find_previous_key()) {
+    record_previous_key_use(*link);
+  }
+  handle_stream_frame(*link, frame, datagram);
 }
 
-bool UdpEndpoint::decrypt_datagram(FrameCipher& cipher, const FrameHeader& header,
+bool UdpEndpoint::decrypt_datagram(const FrameCipher* cipher, const FrameHeader& header,
                                    const ReceivedDatagram& datagram) {
-  if (cipher.decrypt_frame(header, datagram.bytes)) {
+  if (cipher != nullptr && cipher->decrypt_frame(header, datagram.bytes)) {
     return true;
   }
   ++context_.counters.udp_dropped_forged;
@@ -267,13 +344,14 @@ void UdpEndpoint::handle_stream_frame(UdpLink& link, const ParsedFrame& frame,
   }
 }
 
-void UdpEndpoint::handle_unlinked_frame(const FrameHeader& header, const SocketAddress& source) {
+void UdpEndpoint::handle_unlinked_frame(const FrameHeader& header, const SocketAddress& source,
+                                        const AccessKey& key) {
   UdpLink* link = find_udp_link(header.sender);
   if (header.type == FrameType::kExit && exit_handler_) {
     exit_handler_(header.sender, header.receiver_epoch);
   }
   if (header.type == FrameType::kDiscover) {
-    send_unlinked_frame(FrameType::kAnnounce, header.sender, header.receiver_epoch, source);
+    send_unlinked_frame(FrameType::kAnnounce, header.sender, header.receiver_epoch, source, key);
   } else if (header.type == FrameType::kAnnounce) {
     if (const auto query = discovery_queries_.extract(header.receiver_epoch)) {
       context_.pending_events.push_back(
@@ -326,7 +404,7 @@ void UdpEndpoint::transmit_link_frames(UdpLink& link) {
     const auto frame = link.streams.write_frame(datagram + sizeof(FrameHeader), context_.now);
     const std::size_t size = frame.body_size + kFrameOverhead;
     link.header.frame_number = frame.frame_number;
-    link.send_cipher.encrypt_frame(link.header, {datagram, size});
+    link.send_cipher->encrypt_frame(link.header, {datagram, size});
     socket_.commit_datagram(link.address, size, !link.streams.uses_small_frames(context_.now));
     context_.counters.udp_retransmissions += frame.is_retransmission ? 1 : 0;
   }
@@ -334,14 +412,14 @@ void UdpEndpoint::transmit_link_frames(UdpLink& link) {
 }
 
 void UdpEndpoint::send_unlinked_frame(FrameType type, NodeId receiver, LinkEpoch receiver_epoch,
-                                      const SocketAddress& address) {
-  const FrameHeader header{.type = type,
-                           .sender = context_.config.node_id,
-                           .receiver = receiver,
-                           .receiver_epoch = receiver_epoch,
-                           .frame_number = ++unlinked_frame_number_};
-  FrameCipher(context_.config.cluster_key, header)
-      .encrypt_frame(header, {socket_.reserve_datagram(), kFrameOverhead});
+                                      const SocketAddress& address, const AccessKey& key) {
+  FrameHeader header{.type = type,
+                     .sender = context_.config.node_id,
+                     .receiver = receiver,
+                     .receiver_epoch = receiver_epoch,
+                     .frame_number = ++unlinked_frame_number_};
+  header.set_key_ids(key, context_.keys.get_ring());
+  FrameCipher(key, header).encrypt_frame(header, {socket_.reserve_datagram(), kFrameOverhead});
   socket_.commit_datagram(address, kFrameOverhead);
   transmit_deadline_ = TimePoint::min();
 }

@@ -38,6 +38,11 @@ class UdpEndpoint {
   /// Does for a peer without a link here what the destructor does for the others.
   void announce_exit(NodeId peer, const NodeAddress& address, std::uint32_t final_offset);
 
+  /// Follows a change of the key file. No link is reset.
+  void refresh_keys();
+  /// Returns whether a recent frame had the key that the rotation is about to retire.
+  bool has_peer_with_previous_key() const;
+
   /// Frees closed links, which invalidates the messages received from them.
   void release_closed_links();
   /// Moves datagrams from the socket to the links, which invalidates the messages read so far.
@@ -71,15 +76,21 @@ class UdpEndpoint {
   void schedule_link(UdpLink& link);
   void transmit_link_frames(UdpLink& link);
   void send_unlinked_frame(FrameType type, NodeId receiver, LinkEpoch receiver_epoch,
-                           const SocketAddress& address);
+                           const SocketAddress& address, const AccessKey& key);
+  const AccessKey* find_key(KeyId key_id) const;
+  const AccessKey& choose_send_key(const UdpLink& link) const;
+  void update_send_key(UdpLink& link);
+  void record_previous_key_use(const UdpLink& link);
 
   void handle_datagram(const ReceivedDatagram& datagram);
-  bool decrypt_datagram(FrameCipher& cipher, const FrameHeader& header,
+  /// `cipher` is null if this node lacks the frame's key.
+  bool decrypt_datagram(const FrameCipher* cipher, const FrameHeader& header,
                         const ReceivedDatagram& datagram);
   UdpLink* accept_epoch(const FrameHeader& header, const ReceivedDatagram& datagram);
   void handle_stream_frame(UdpLink& link, const ParsedFrame& frame,
                            const ReceivedDatagram& datagram);
-  void handle_unlinked_frame(const FrameHeader& header, const SocketAddress& source);
+  void handle_unlinked_frame(const FrameHeader& header, const SocketAddress& source,
+                             const AccessKey& key);
 
   LinkContext& context_;
   ExitHandler exit_handler_;
@@ -91,6 +102,8 @@ class UdpEndpoint {
   std::vector<std::unique_ptr<UdpLink>> closed_links_;
   TimePoint transmit_deadline_ = TimePoint::max();
   TimePoint active_deadline_{};
+  TimePoint previous_key_deadline_{};
+  TimePoint next_key_check_time_{};
 
   boost::unordered_flat_map<NodeId, LinkEpoch> closed_peer_epochs_;
   std::map<LinkEpoch, NodeAddress> discovery_queries_;

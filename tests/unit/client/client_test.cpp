@@ -71,7 +71,7 @@ class ClientTest : public testing::Test {
  protected:
   ClientTest() {
     std::filesystem::create_directory(directory);
-    save_cluster_key(key, directory / "cluster.key");
+    save_key_ring({key}, directory / "cluster.key");
     config.host = "test";
     config.interface_cards = {card.get_address()};
     save_client_config(directory, config);
@@ -140,7 +140,7 @@ TEST_F(ClientTest, client_without_a_usable_card_finds_the_cards_of_a_changed_con
 
 TEST_F(ClientTest, wrong_key_gives_an_error_that_names_the_key_file) {
   std::filesystem::remove(directory / "cluster.key");
-  save_cluster_key(generate_cluster_key(), directory / "cluster.key");
+  save_key_ring({generate_cluster_key()}, directory / "cluster.key");
   EXPECT_THAT([&] { return Client(directory, {.connect_timeout = 100ms}); },
               ThrowsMessage<std::runtime_error>(HasSubstr("cluster.key is not its key")));
 }

@@ -1,4 +1,4 @@
-#include "transport/cluster_key.h"
+#include "transport/key_file.h"
 
 #include <gmock/gmock.h>
 #include <openssl/hmac.h>
@@ -14,11 +14,11 @@ using testing::ThrowsMessage;
 
 class ClusterKeyTest : public testing::Test {
  protected:
-  void SetUp() override { save_cluster_key(key, path); }
+  void SetUp() override { save_key_ring({key}, path); }
   void TearDown() override { std::filesystem::remove(path); }
 
   void expect_load_error(const std::string& text) {
-    EXPECT_THAT([&] { load_cluster_key(path); },
+    EXPECT_THAT([&] { load_identity_key(path); },
                 ThrowsMessage<std::runtime_error>(HasSubstr(text)));
   }
 
@@ -28,14 +28,14 @@ class ClusterKeyTest : public testing::Test {
 
 TEST_F(ClusterKeyTest, saved_key_is_private_and_never_overwritten) {
   EXPECT_EQ(std::filesystem::status(path).permissions(), perms::owner_read | perms::owner_write);
-  EXPECT_THROW(save_cluster_key(generate_cluster_key(), path), std::system_error);
-  EXPECT_EQ(load_cluster_key(path), key);
+  EXPECT_THROW(save_key_ring({generate_cluster_key()}, path), std::system_error);
+  EXPECT_EQ(load_identity_key(path), key);
 }
 
 TEST_F(ClusterKeyTest, accepts_byte_order_mark_crlf_and_upper_case) {
   std::ofstream(path) << "\xEF\xBB\xBF"
                       << "Ab" << std::string(62, '0') << "\r\n";
-  EXPECT_EQ(load_cluster_key(path), ClusterKey{{0xAB}});
+  EXPECT_EQ(load_identity_key(path), ClusterKey{{0xAB}});
 }
 
 TEST_F(ClusterKeyTest, errors_name_the_cause) {

@@ -14,12 +14,32 @@ namespace {
 using testing::ElementsAre;
 using testing::HasSubstr;
 
-TEST(FrameTest, frame_is_standard_gcm_under_the_derived_key) {
+TEST(FrameTest, tag_is_standard_gmac_under_the_derived_key) {
   const FrameHeader header{.sender = 1, .receiver = 2, .sender_epoch = 3, .frame_number = 4};
   const DerivedKey key =
       derive_key(kTestKey, "udp frame", to_bytes(std::array<std::uint64_t, 3>{1, 2, 3}));
+  std::array<unsigned char, 12> nonce{4};
+  const std::array parameters{OSSL_PARAM_construct_octet_string("iv", nonce.data(), nonce.size()),
+                              OSSL_PARAM_construct_end()};
+  const FrameCipher cipher({kTestKey}, header);
+  for (const std::size_t size : {56, 97, 1472}) {
+    std::vector<unsigned char> datagram(size, 7);
+    cipher.encrypt_frame(header, std::as_writable_bytes(std::span(datagram)));
+    std::vector<unsigned char> expected_tag(kFrameTagSize);
+    ASSERT_NE(EVP_Q_mac(nullptr, "GMAC", nullptr, "AES-128-GCM", parameters.data(), key.data(),
+                        key.size(), datagram.data(), size - kFrameTagSize, expected_tag.data(),
+                        kFrameTagSize, nullptr),
+              nullptr);
+    EXPECT_EQ(std::vector(datagram.end() - kFrameTagSize, datagram.end()), expected_tag);
+  }
+}
+
+TEST(FrameTest, frame_is_standard_gcm_under_the_derived_key) {
+  const FrameHeader header{.sender = 1, .receiver = 2, .sender_epoch = 3, .frame_number = 4};
+  const DerivedKey key =
+      derive_key(kTestKey, "encrypted udp frame", to_bytes(std::array<std::uint64_t, 3>{1, 2, 3}));
   const std::array<unsigned char, 12> nonce{4};
-  const FrameCipher cipher(kTestKey, header);
+  const FrameCipher cipher({.secret = kTestKey, .encrypts_links = true}, header);
   for (const int body_size : {0, 41, 1416}) {
     std::vector<unsigned char> datagram(body_size + kFrameOverhead, 7);
     std::vector<unsigned char> expected = datagram;
@@ -130,11 +150,6 @@ TEST_F(UdpSecurityTest, every_modified_or_truncated_datagram_is_a_counted_drop) 
                           HasSubstr("different cluster key")));
 }
 
-TEST_F(UdpSecurityTest, datagrams_do_not_reveal_their_messages) {
-  deliver_message("subscriber 100.64.0.1");
-  EXPECT_THAT(recorded_datagrams, testing::Each(testing::Not(HasSubstr("100.64.0.1"))));
-}
-
 TEST_F(UdpSecurityTest, replay_is_rejected_on_an_open_a_removed_and_a_reopened_link) {
   const std::string datagram = recorded_datagrams.at(0);
   EXPECT_EQ(get_drop_reason(receiver, datagram), "udp_dropped_replayed");
@@ -155,9 +170,7 @@ TEST_F(UdpSecurityTest, replies_follow_a_new_source_port_but_not_that_of_a_repla
     ASSERT_TRUE(receiver.send_text(sender.id, text));
     EXPECT_TRUE(run_until({&receiver}, [&] {
       return std::ranges::any_of(proxy->receive_datagrams(), [&](const ReceivedDatagram& datagram) {
-        const FrameHeader header = parse_frame(datagram.bytes).header;
-        return FrameCipher(kTestKey, header).decrypt_frame(header, datagram.bytes) &&
-               to_text(datagram.bytes).find(text) != std::string::npos;
+        return to_text(datagram.bytes).find(text) != std::string::npos;
       });
     })) << text;
   };
@@ -221,8 +234,8 @@ TEST(UdpTest, carries_the_largest_messages_at_every_mtu_over_ipv4_and_ipv6) {
       GTEST_SKIP() << "this host has no loopback address " << ip_address;
     }
     for (const std::size_t mtu : {kMinMtu, std::size_t{1500}, std::size_t{9001}, kMaxMtu}) {
-      TestNode sender({1, {"first-host", ip_address, 0}, kTestKey, false, mtu});
-      TestNode receiver({2, {"second-host", ip_address, 0}, kTestKey, false, 1500});
+      TestNode sender({1, {"first-host", ip_address, 0}, kTestKey, {}, false, mtu});
+      TestNode receiver({2, {"second-host", ip_address, 0}, kTestKey, {}, false, 1500});
       sender.add_peer(receiver);
       const std::vector expected(20, make_test_message(100));
       for (const std::string& message : expected) {

@@ -1,0 +1,37 @@
+# Key rotation
+
+## Problem
+
+One secret gave the flow hash, the link keys, the admin token and the certificate authority, so a new
+key needed a full stop. The flow hash cannot change under load, since it places every record.
+
+## Design
+
+The key file holds a `KeyRing`: the first secret as a fixed identity, the current key, and during a
+rotation one more. A rotation has three steps (accept, use, retire), and processes one step apart
+interoperate. Rings are totally ordered, and every file and process only moves forward.
+
+- **The files are the state, not the cluster log.** The first plan recorded the step in the log. But
+  a process needs the key before it can read the log, relays and plain clients never read it, and a
+  secret in the log would reach every snapshot and cross unencrypted links. With an order on rings,
+  merging is a maximum, and an interrupted command leaves nothing to repair. Two concurrent commands
+  create two keys of one generation; the greater secret wins before either is used, because a step
+  ends only when every member reports the same fingerprint.
+- **Hosts fetch the ring over TLS.** Sending it over the links would give it to anyone who records
+  them and has the old key. A supervisor asks the controllers every 3 s, which costs one TLS
+  handshake at each. That has not been measured with many hosts.
+- **Members confirm through a gauge**, so it does not matter how their file changed. Relays and plain
+  clients report nothing. They check the file before they use a key that is 250 ms old, also after a
+  pause, so a delay of 1 s after each step covers those that share a member's file.
+- **The polling thread checks the file**, with one `stat()` in 250 ms. A watcher thread was rejected
+  because a client must start no thread, to survive `fork()`.
+- **A frame names its key and the sender's newest key**, in a byte taken from the frame type. The
+  second id lets a card answer a client that has only the previous key, so the command can wait for
+  that client instead of cutting it off. The steady path gains one comparison per datagram, and one
+  per socket poll. Neither has been measured.
+- **etcd restarts twice.** It rereads its certificate for each connection, but its authorities only
+  at its start. The launcher records what each member loaded, so a restart is due exactly while that
+  differs from `ca.pem`. With one of three members down, a restart would end the quorum, so the
+  rotation waits. A permanent authority would need no restart, but the old key would open etcd
+  forever.
+- libcurl 7.87 and later cache the CA file for 24 hours, so the etcd client turns that cache off.
