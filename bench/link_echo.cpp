@@ -186,7 +186,7 @@ void run_process(const Options& options, std::size_t index, const ClusterKey& ke
                  SharedState& shared) {
   const bool has_dedicated_core = pin_process(options, index);
   Transport transport(
-      {index + 1, {"host", "127.0.0.1", 0}, key, options.transport == "auto", options.mtu});
+      {index + 1, {"host", "127.0.0.1", 0}, key, {}, options.transport == "auto", options.mtu});
   shared.ports.at(index) = transport.get_address().port;
   ++shared.started_process_count;
   while (shared.started_process_count < options.get_process_count()) {

@@ -31,7 +31,8 @@ interoperate. Rings are totally ordered, and every file and process only moves f
   per socket poll. Neither has been measured.
 - **etcd restarts twice.** It rereads its certificate for each connection, but its authorities only
   at its start. The launcher records what each member loaded, so a restart is due exactly while that
-  differs from `ca.pem`. With one of three members down, a restart would end the quorum, so the
-  rotation waits. A permanent authority would need no restart, but the old key would open etcd
+  differs from `ca.pem`. With one of three members down, a restart briefly ends the quorum. The
+  first version waited instead, but then a stolen controller host could never be locked out. No
+  packet needs etcd unless a card fails at that time. A permanent authority would need no restart, but the old key would open etcd
   forever.
 - libcurl 7.87 and later cache the CA file for 24 hours, so the etcd client turns that cache off.

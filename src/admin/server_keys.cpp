@@ -16,9 +16,10 @@ KeyRing ServerKeys::get_ring() {
   return ring_ = reload_key_ring(key_path_, ring_);
 }
 
-void ServerKeys::store_ring(const KeyRing& ring) {
-  update_key_file(key_path_, ring);
+KeyRing ServerKeys::store_ring(const KeyRing& ring) {
+  const KeyRing stored_ring = update_key_file(key_path_, ring);
   write_tls_files(key_path_, ip_address_, tls_files_);
+  return stored_ring;
 }
 
 }  // namespace flowring

@@ -14,8 +14,9 @@ class ServerKeys {
 
   /// Rereads the key file, and does not throw.
   KeyRing get_ring();
-  /// Updates the key file if `ring` is newer, and the TLS files. Throws std::runtime_error.
-  void store_ring(const KeyRing& ring);
+  /// Updates the key file if `ring` is newer, and the TLS files. Returns a ring that both have
+  /// reached. Throws std::runtime_error.
+  KeyRing store_ring(const KeyRing& ring);
   const std::string& get_ip_address() const { return ip_address_; }
   /// Returns whether every etcd member of this directory trusts the present authorities.
   bool is_etcd_current() const { return tls_files_.list_outdated_readers().empty(); }

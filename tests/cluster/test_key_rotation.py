@@ -2,6 +2,7 @@
 
 import http.client
 import json
+import os
 import shutil
 import signal
 import ssl
@@ -97,22 +98,27 @@ def test_hosts_with_relays_rotate_and_a_down_host_rejoins(namespace_prefix, crea
     for launcher in [hosts[index].start(*list_join_arguments(index)) for index in (1, 2)]:
         assert launcher.wait(timeout=120) == 0, launcher.stderr.read()
     hosts[3].run(*list_join_arguments(3))
-    hosts[3].run("down")
     hosts[0].wait_until_balanced()
-    generator = start_endless_traffic(hosts[2], "--embedded")
+    crashed_pids = hosts[2].get_pids().values()
+    for signal_number in (signal.SIGSTOP, signal.SIGKILL):
+        for pid in crashed_pids:
+            os.kill(pid, signal_number)
+    wait_until(lambda: not any(member["reachable"] for member in hosts[0].get_members()
+                               if member["host"] == "host3"))
+    generator = start_endless_traffic(hosts[1], "--embedded")
 
-    output = hosts[1].run("key", "rotate", "--encrypt-links").stdout
+    output = hosts[3].run("key", "rotate", "--encrypt-links").stdout
     assert "its links are encrypted" in output
-    assert [line.split()[1] for line in output.splitlines() if " is down" in line] == ["host4"]
-    assert len({(host.directory / "cluster.key").read_text() for host in hosts[:3]}) == 1
+    assert [line.split()[1] for line in output.splitlines() if " is down" in line] == ["host3"]
+    assert "does not match the cluster key" in hosts[2].run_failing("status")
+    shutil.copy(hosts[3].directory / "cluster.key", hosts[2].directory)
+    hosts[2].run("restart", "--crashed")
+    hosts[0].wait_until_balanced()
 
-    key_path = hosts[3].directory / "cluster.key"
-    arguments = [key_path if argument == hosts[0].directory / "cluster.key" else argument
-                 for argument in list_join_arguments(3)]
-    assert "does not match the cluster key" in hosts[3].run_failing(*arguments)
-    shutil.copy(hosts[1].directory / "cluster.key", key_path)
-    hosts[3].run(*arguments)
-    assert {card["state"] for card in hosts[3].get_members() if card["host"] == "host4"} == {"active"}
+    # With every host up, and back to the default.
+    output = hosts[2].run("key", "rotate", "--no-encrypt-links").stdout
+    assert output == "the cluster accepts only key generation 2, and its links are not encrypted\n"
+    assert len({(host.directory / "cluster.key").read_text() for host in hosts}) == 1
     stop_traffic(generator)
 
 

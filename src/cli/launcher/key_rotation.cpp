@@ -57,7 +57,9 @@ class Rotation {
   }
 
   std::vector<std::string> list_down_hosts() const {
-    return {down_hosts_.begin(), down_hosts_.end()};
+    std::vector<std::string> hosts;
+    for (const auto& [host, ip_address] : down_hosts_) hosts.push_back(host);
+    return hosts;
   }
 
  private:
@@ -74,15 +76,19 @@ class Rotation {
     }
   }
 
+  bool is_host_down(const std::string& ip_address) const {
+    return std::ranges::any_of(down_hosts_,
+                               [&](const auto& item) { return item.second == ip_address; });
+  }
+
   std::string check_controllers(const std::vector<ControllerKeyReport>& reports) const {
     std::multiset<std::string> silent_addresses;
     for (const NodeAddress& address : client_.get_controllers()) {
-      silent_addresses.insert(address.ip_address);
+      if (!is_host_down(address.ip_address)) silent_addresses.insert(address.ip_address);
     }
     for (const ControllerKeyReport& report : reports) silent_addresses.extract(report.ip_address);
     if (!silent_addresses.empty()) {
-      return fmt::format("a rotation needs every controller, but the one at {} does not answer",
-                         *silent_addresses.begin());
+      return fmt::format("the controller at {} does not answer", *silent_addresses.begin());
     }
     for (const ControllerKeyReport& report : reports) {
       if (!report.problem.empty()) return report.ip_address + ": " + report.problem;
@@ -96,9 +102,11 @@ class Rotation {
     if (directory_.has_host_state()) {
       const HostState state = directory_.load_host_state();
       for (const EtcdMember& member : state.etcd_members) {
-        if (state.uses_etcd && !is_etcd_healthy(directory_, member)) {
-          return fmt::format("etcd at {} is not healthy",
-                             format_endpoint(member.ip_address, member.client_port));
+        const bool is_down = is_host_down(member.ip_address);
+        if (state.uses_etcd && is_etcd_healthy(directory_, member) == is_down) {
+          return fmt::format("etcd at {} {}",
+                             format_endpoint(member.ip_address, member.client_port),
+                             is_down ? "runs without its controller" : "is not healthy");
         }
       }
     }
@@ -124,8 +132,11 @@ class Rotation {
           if (gauges.contains("has_peer_with_previous_key")) ids_with_outdated_peers.insert(id);
         } else if (list != "embedded_cards") {
           const TimePoint time = unreachable_times_.try_emplace(id, Clock::now()).first->second;
-          (Clock::now() - time < kDownTimeout ? unconfirmed_hosts : down_hosts_)
-              .insert(format_host(member));
+          if (Clock::now() - time < kDownTimeout) {
+            unconfirmed_hosts.insert(format_host(member));
+          } else {
+            down_hosts_[format_host(member)] = member.at("ip_address");
+          }
         }
       }
     }
@@ -133,11 +144,11 @@ class Rotation {
     if (!outdated_hosts.empty()) {
       return fmt::format(
           "an older key file is in use on {}. Without a supervisor, run `flowring key follow` "
-          "there",
-          fmt::join(outdated_hosts, ", "));
+          "there, or copy {} to it",
+          fmt::join(outdated_hosts, ", "), directory_.get_key_path().string());
     }
     if (!unconfirmed_hosts.empty()) {
-      return fmt::format("a card on {} is unreachable", fmt::join(unconfirmed_hosts, ", "));
+      return fmt::format("a member on {} is unreachable", fmt::join(unconfirmed_hosts, ", "));
     }
     if (!ids_with_outdated_peers.empty()) {
       return fmt::format(
@@ -155,7 +166,8 @@ class Rotation {
   KeyRing ring_;
   /// When each member was first seen unreachable.
   std::map<CardId, TimePoint> unreachable_times_;
-  std::set<std::string> down_hosts_;
+  /// IP addresses by the result of format_host().
+  std::map<std::string, std::string> down_hosts_;
 };
 
 const char* describe_step(const KeyRing& ring) {

@@ -17,20 +17,24 @@ using namespace std::chrono_literals;
 constexpr Duration kIdleSyncInterval = 3s;
 constexpr Duration kRotationSyncInterval = 250ms;
 
-/// The members restart in the order of their indexes, each while all the others are healthy.
+/// The members restart in the order of their indexes, each while the others are healthy. A host
+/// that is down does not count, so the quorum then ends for the time of each restart.
 bool can_restart_member(const ClusterDirectory& directory, const HostState& state,
                         std::size_t member_index, const KeySyncResult& result) {
+  if (!directory.is_process_running(get_etcd_process_name(member_index))) return true;
   for (std::size_t index = 0; index < state.etcd_members.size(); ++index) {
+    if (index == member_index) continue;
     const EtcdMember& member = state.etcd_members[index];
-    const auto is_finished = [&](const ControllerKeyReport& report) {
-      return report.ip_address == member.ip_address && report.ring == result.ring &&
-             report.is_etcd_current;
-    };
-    if (index < member_index && member.ip_address != state.address.ip_address &&
-        std::ranges::none_of(result.reports, is_finished)) {
+    const bool is_local = member.ip_address == state.address.ip_address;
+    const auto report =
+        std::ranges::find(result.reports, member.ip_address, &ControllerKeyReport::ip_address);
+    const bool has_report = report != result.reports.end();
+    if (!is_etcd_healthy(directory, member)) {
+      if (is_local || has_report) return false;
+    } else if (index < member_index && !is_local &&
+               !(has_report && report->ring == result.ring && report->is_etcd_current)) {
       return false;
     }
-    if (index != member_index && !is_etcd_healthy(directory, member)) return false;
   }
   return true;
 }

@@ -312,6 +312,8 @@ void Launch::restart_etcd_member(std::size_t member_index) {
     }
     mark_etcd_data_as_original(directory_, member_index);
   }
+  // The operator may have copied a new key file to this host.
+  write_tls_files(directory_.get_key_path(), state_.address.ip_address, directory_.get_tls_files());
   // Read before the start, so that a concurrent change causes another restart.
   const std::string authority_text = read_text_file(directory_.get_tls_files().authority);
   // A process inherits the CPUs of the thread that starts it.
