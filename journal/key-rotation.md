@@ -18,8 +18,10 @@ interoperate. Rings are totally ordered, and every file and process only moves f
   create two keys of one generation; the greater secret wins before either is used, because a step
   ends only when every member reports the same fingerprint.
 - **Hosts fetch the ring over TLS.** Sending it over the links would give it to anyone who records
-  them and has the old key. A supervisor asks the controllers every 3 s, which costs one TLS
-  handshake at each. That has not been measured with many hosts.
+  them and has the old key. The command gives it to the controllers, and the supervisor of a host
+  without one asks them every 3 s. That costs one TLS handshake at each, and has not been measured
+  with many hosts. At first every supervisor asked, which put traffic on an idle host's loopback
+  device and failed `test_idle_cluster_sends_nothing_on_loopback`.
 - **Members confirm through a gauge**, so it does not matter how their file changed. Relays and plain
   clients report nothing. They check the file before they use a key that is 250 ms old, also after a
   pause, so a delay of 1 s after each step covers those that share a member's file.

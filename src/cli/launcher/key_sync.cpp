@@ -62,6 +62,17 @@ void restart_outdated_member(const ClusterDirectory& directory, const KeySyncRes
   }
 }
 
+bool is_rotating(const ClusterDirectory& directory) {
+  return load_key_ring(directory.get_key_path()).accepted ||
+         !directory.get_tls_files().list_outdated_readers().empty();
+}
+
+bool has_controller(const ClusterDirectory& directory) {
+  return std::ranges::any_of(directory.list_process_names(), [](const std::string& name) {
+    return name.starts_with(get_daemon_command(MemberRole::kController));
+  });
+}
+
 }  // namespace
 
 KeySyncResult synchronize_host_keys(const ClusterDirectory& directory, const AdminClient& client) {
@@ -90,10 +101,11 @@ void follow_key_rotations(const std::stop_token& stop_token, const ClusterDirect
     if (Clock::now() < sync_time) continue;
     sync_time = Clock::now() + kIdleSyncInterval;
     try {
-      if (synchronize_host_keys(directory, client).ring.accepted ||
-          !directory.get_tls_files().list_outdated_readers().empty()) {
-        sync_time = {};
+      // A controller stores a new key in its own directory, so its host need not ask for one.
+      if (is_rotating(directory) || !has_controller(directory)) {
+        synchronize_host_keys(directory, client);
       }
+      if (is_rotating(directory)) sync_time = {};
       last_error.clear();
     } catch (const std::exception& error) {
       if (std::exchange(last_error, error.what()) != error.what()) {
