@@ -27,5 +27,8 @@ the effect, so they do not show a cost under 5%. Encryption is therefore off by 
   mode, and a [rotation](key-rotation.md) changes it under load. Each mode derives its frame keys
   with its own label, so a file with an edited mode fails authentication and repeats no nonce.
 
+A `key rotate` without a flag keeps the mode. The first version turned encryption off there, because
+CLI11 treats a flag bound to `std::optional<bool>` as a counter and assigns it 0.
+
 Both modes are one GCM call: without encryption, the body is additional authenticated data. The
 switchable form has not been measured again.

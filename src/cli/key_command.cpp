@@ -51,8 +51,11 @@ void register_rotation_commands(CLI::App& key, GlobalOptions& options) {
   const auto rotation = std::make_shared<RotationOptions>();
   CLI::App* rotate =
       key.add_subcommand("rotate", "Replace the link and API keys of the running cluster");
-  rotate->add_flag("--encrypt-links,!--no-encrypt-links", rotation->encrypts_links,
-                   "Whether the links between hosts are encrypted (default: no change)");
+  // Bound to the optional itself, the flag would be a counter that starts at 0.
+  rotate->add_flag_function(
+      "--encrypt-links,!--no-encrypt-links",
+      [rotation](std::int64_t count) { rotation->encrypts_links = count > 0; },
+      "Whether the links between hosts are encrypted (default: no change)");
   rotate->add_option("--timeout", rotation->timeout_s, "The seconds that each step may take")
       ->check(CLI::Range(1, 86400));
   rotate->callback([rotation, &options] {

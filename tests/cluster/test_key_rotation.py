@@ -55,13 +55,13 @@ def test_interrupted_rotation_ends_with_no_access_for_the_old_key(
     old_client.run("conntrack", "-C")
     generator = start_endless_traffic(cluster)
 
-    for step in ("distributing", "switching"):
-        command = cluster.start("key", "rotate")
+    for step, *options in (["distributing", "--encrypt-links"], ["switching"]):
+        command = cluster.start("key", "rotate", *options)
         assert any(line.startswith(step) for line in command.stderr)
         command.kill()
         command.wait()
         cluster.run("settings", "set", "overload_queue_length=99")
-    assert "only key generation 1," in cluster.run("key", "rotate").stdout
+    assert "generation 1, and its links are encrypted" in cluster.run("key", "rotate").stdout
     cluster.run("card", "add")
     stop_traffic(generator)
 
