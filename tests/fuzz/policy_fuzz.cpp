@@ -18,6 +18,7 @@ void check_classifier(const Policy& policy, const Ruleset& ruleset, std::uint64_
     FLOWRING_CHECK(match == evaluate_linearly(ruleset, query, &reference));
     FLOWRING_CHECK(handler.calls == reference.calls);
     FLOWRING_CHECK(policy.evaluate(query).is_accepted || !match.is_accepted);
+    FLOWRING_CHECK(!ruleset.limits.empty() || policy.evaluate(query) == match);
   }
 }
 

@@ -198,7 +198,8 @@ void FaultInjector::cut_host(MemberProcess& target) {
   }
   const Duration timeout = cluster_.config.settings.suspicion_timeout;
   const UnevenCut cut{random_.draw_element(UnevenCut::kDirections),
-                      random_.draw_duration(timeout / 2, 3 * timeout), timeout / 2, timeout};
+                      random_.draw_duration(timeout / 2, 3 * timeout), timeout / 2, timeout,
+                      cluster_.config.has_witness_host && random_.draw_boolean(0.5)};
   environment_.count_probe("uneven_host_cut");
   start_uneven_cut(cluster_, target.address.host, cut);
   active_faults_[++last_fault_id_] = [] {};

@@ -13,7 +13,7 @@ void start_uneven_cut(Cluster& cluster, const std::string& host_name, const Unev
   for (std::uint32_t port = 0; port < cluster.config.host_count; ++port) {
     peer_names.push_back(cluster.make_address(port).host);
   }
-  if (cluster.config.has_witness_host) {
+  if (cluster.config.has_witness_host && !cut.spares_witness) {
     peer_names.push_back(
         cluster.make_address(kFirstControllerId + cluster.config.controller_count - 1).host);
   }

@@ -16,6 +16,8 @@ struct UnevenCut {
   /// It is cut from each of them for up to this long before, and after.
   Duration start_skew;
   Duration end_skew;
+  /// The host keeps its links to the host that runs only a controller.
+  bool spares_witness = false;
 
   Duration get_total_duration() const { return start_skew + length + end_skew; }
 };
