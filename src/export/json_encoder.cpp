@@ -45,7 +45,8 @@ void append_time(LineWriter& line, std::string_view name, std::int64_t unix_time
   line.append_parts(std::string_view(fraction.data(), fraction.size()));
 }
 
-void append_packet(LineWriter& line, const FlowRecord& record) {
+/// With sanitizers, inlining the JSON library into append_object() takes GCC over 15 minutes.
+[[gnu::noinline]] void append_packet(LineWriter& line, const FlowRecord& record) {
   const LoggedPacket& packet = record.get_packet();
   line.append_parts(R"(,"prefix":)",
                     nlohmann::json(record.get_prefix())
