@@ -57,6 +57,38 @@ Repaying an excess conflicts with never denying a subscriber that is below its l
 Packets count with the time at which their interface card sent them, and re-sent ones do not count. Otherwise a pause of 50 ms would look like a burst that exceeds the default of 5.
 Each card also applies the whole limit to its own packets, which needs no message and is exact for a single flow.
 
+## Pulses
+
+A directive ended 250 ms after the last excess, so each later pulse was a new flood, limited only by each card's own bucket. With real processes, 100 a second, a burst of 300 and a pulse every 0.4 s, 4 cards accepted 4,876 packets in 10 s, and 8 cards 8,549. The bound is 1,500.
+
+The bound and "never denied after 300 ms below the limit" cannot both hold here. A pulse can be over before a message returns, and a card that gets ten packets cannot know whether the others got none or ten each.
+So the second promise now excludes a subscriber with a debt of more than half a second of its rate. The directive's headroom carries the debt, and no message grew.
+
+- A card admits its share of the tokens, up to a debt of one second. It does so until 10 s after the repayment, and each limiting directive renews that.
+- A packet also passes if the card has admitted none for half a token's time, so a subscriber that slows down to an even rate loses nothing.
+- That admits one packet of each pulse on each card, which is 170 a second for 48 cards and pulses 280 ms apart. So after a repeated excess the aggregator denies everything until the debt is one second.
+
+The most packets in 10 s after the first pulse, in the simulator, at 100 a second with a burst of 300:
+
+| Pulse interval | 0.2 s | 0.28 s | 0.4 s | 1 s | 2.5 s | 5 s |
+|---|---|---|---|---|---|---|
+| 4 cards, before | 1,156 | 5,981 | 5,696 | 5,230 | 2,115 | 1,399 |
+| 4 cards, after | 1,064 | 1,065 | 1,012 | 1,062 | 1,052 | 873 |
+| 48 cards, before | 1,127 | 15,000 | 12,797 | 5,441 | 3,668 | 1,425 |
+| 48 cards, after | 1,092 | 1,056 | 1,056 | 1,074 | 1,052 | 856 |
+
+With real processes and 4 cards, pulses 0.4, 1 and 2 s apart now gave 1,364, 1,302 and 1,203, the first pulse included.
+
+Three versions failed:
+
+| Version | Result |
+|---|---|
+| Any directive without a debt ends the enforcement | The first round of a pulse can precede the debt. Pulses 5 s apart reached 1,716 |
+| A packet passes if the card's own bucket is full | That bucket uses send times, which were up to 150 ms early after 5 s without traffic. Up to 1,593 |
+| A packet passes after a whole token's time | Of 200 even packets at 90 a second, one or two were denied in three of six seeds |
+
+Only tracked subscribers run the new code, whose cost was not timed. They stay tracked for up to 20 s after a flood. A new aggregator does not learn the debt.
+
 ## Results in the simulator
 
 48 cards, 1 ms between hosts, Poisson arrivals (`count_limit_test.cpp`, `rate_limit_test.cpp`). The most open connections:

@@ -424,6 +424,9 @@ MUTATIONS = {
         ""),
     "limit_takeover": Edit(
         "service/limits/index_rebuilder.cpp", "if (is_owned && !is_owned_[id]) {", "if (false) {"),
+    "limit_debt_share": Edit(
+        "service/limits/rate_meter.cpp", "token_count * limits_.get_share() < 0.5",
+        "token_count * limits_.get_share() < -1e9"),
     "limit_resent_token": Edit(
         "service/limits/limiter.h", "if (!reached.limit->is_count() && !is_resent) {",
         "if (!reached.limit->is_count() && (is_resent || !is_resent)) {"),

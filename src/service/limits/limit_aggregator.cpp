@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cluster/limit_memory.h"
+#include "service/limits/rate_debt.h"
 
 namespace flowring {
 namespace {
@@ -175,8 +176,11 @@ void LimitAggregator::end_round(SubscriberId id, Subscriber& subscriber, const A
     const TimePoint time = subscriber.poll_time + interval;
     schedule_step(id, subscriber, Step::kStartRound, time - time.time_since_epoch() % interval);
   } else {
+    const Duration debt_duration = is_large_debt(decision.headroom, limit)
+                                       ? get_debt_enforcement_duration(decision.headroom, limit)
+                                       : Duration::zero();
     schedule_step(id, subscriber, Step::kErase,
-                  std::max(now + kRetentionDuration, decision.limited_until));
+                  std::max(now + kRetentionDuration + debt_duration, decision.limited_until));
   }
 }
 

@@ -65,7 +65,7 @@ struct LimitDirective {
   /// For this long, the limit lets only `admission_probability` of the packets pass.
   float limited_seconds = 0;
   float admission_probability = 0;
-  /// The connections or tokens that remain for all cards together.
+  /// The connections or tokens that remain for all cards together. Negative for a rate debt.
   float headroom = 0;
   /// A lower bound on the tokens that a single bucket would lack.
   float used_tokens = 0;

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "service/limits/rate_debt.h"
+
 namespace flowring {
 namespace {
 
@@ -44,6 +46,8 @@ LimitDecision RateController::apply_reports(const ActiveLimit& limit,
       select_higher({offered_.level + window.level, std::min(offered_.time, window.time)}, highest);
 
   const double dropped_count = std::ceil(offered_.get_level(rate, now) - limit.burst);
+  const bool is_repeated_excess = dropped_count > 0 && now >= limited_until_ &&
+                                  is_large_debt(limit.burst - admitted_.level, limit);
   if (dropped_count > 0) {
     // All packets may have arrived at the start of the window.
     offered_ = {offered_.get_level(rate, now) - dropped_count, window.time};
@@ -61,9 +65,14 @@ LimitDecision RateController::apply_reports(const ActiveLimit& limit,
                now};
 
   const double headroom = limit.burst - admitted_.level;
+  if (is_repeated_excess) {
+    // Each card admits at least one packet of a pulse, which can exceed the rate in total.
+    limited_until_ = std::max(
+        limited_until_, now + to_bounded_duration((-headroom - get_permitted_debt(limit)) / rate));
+  }
   const double available = headroom + rate * kPollSeconds;
   LimitDecision decision{
-      .headroom = std::clamp(headroom, 0.0, limit.burst),
+      .headroom = std::min(headroom, limit.burst),
       .used_tokens = used_tokens,
       .needs_poll = now < limited_until_ || dropped_count > 0 || (headroom < 0 && sample > 0)};
   if (now < limited_until_) {

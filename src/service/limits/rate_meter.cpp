@@ -1,6 +1,7 @@
 #include "service/limits/rate_meter.h"
 
 #include "cluster/limit_memory.h"
+#include "service/limits/rate_debt.h"
 
 namespace flowring {
 namespace {
@@ -29,9 +30,19 @@ void RateMeter::configure(std::uint64_t record_limit) {
   }
 }
 
-bool RateMeter::lacks_token(const Subscriber& subscriber, const ActiveLimit& limit, TimePoint now) {
-  return subscriber.local_bucket.get_level(limit.tokens_per_second, now + kTimeTolerance) >
-         limit.burst - 1;
+bool RateMeter::lacks_token(const Subscriber& subscriber, const ActiveLimit& limit,
+                            TimePoint now) const {
+  const double rate = limit.tokens_per_second;
+  // Evenly spaced packets within the rate pass despite a debt. Half a token allows for jitter.
+  if (now < subscriber.debt_enforced_until &&
+      rate * to_seconds(now - subscriber.last_admission_time) < 0.5) {
+    const double cluster_level = std::max(subscriber.debt_bucket.get_level(rate, now), 0.0);
+    const double token_count = limit.burst + get_permitted_debt(limit) - cluster_level;
+    if (token_count * limits_.get_share() < 0.5) {
+      return true;
+    }
+  }
+  return subscriber.local_bucket.get_level(rate, now + kTimeTolerance) > limit.burst - 1;
 }
 
 void RateMeter::update_cell(Cell& cell, const ReachedLimit& reached, std::uint32_t send_ms,
@@ -95,7 +106,12 @@ void RateMeter::count_tracked_packet(Subscriber& subscriber, const ActiveLimit& 
   }
   if (is_admitted) {
     ++subscriber.admitted_count;
+    subscriber.last_admission_time = now;
     subscriber.share_bucket.take_token(limit.tokens_per_second * limits_.get_share(), send_time);
+    if (now < subscriber.debt_enforced_until) {
+      const double level = subscriber.debt_bucket.get_level(limit.tokens_per_second, now);
+      subscriber.debt_bucket = {std::max(level, 0.0) + 1 / limits_.get_share(), now};
+    }
     // Packets that another interface card has delayed are no burst.
     if (send_time + kTimeTolerance >= subscriber.local_bucket.time) {
       subscriber.local_bucket.take_token(limit.tokens_per_second, send_time);
@@ -104,6 +120,9 @@ void RateMeter::count_tracked_packet(Subscriber& subscriber, const ActiveLimit& 
         std::max(subscriber.expiry_time,
                  now + kMinTrackingDuration +
                      to_bounded_duration(subscriber.local_bucket.level / limit.tokens_per_second));
+  } else if (now < subscriber.debt_enforced_until && now >= subscriber.limited_until) {
+    // The debt may keep every card below the allowance of alert_if_needed().
+    subscriber.send_alert(outbox_, now);
   }
   alert_if_needed(subscriber, limit, now);
 }
@@ -153,10 +172,21 @@ void RateMeter::handle_directive(const LimitDirective& directive, const ActiveLi
     subscriber->headroom = directive.headroom;
     subscriber->cluster_bucket = {directive.used_tokens,
                                   TimePoint(Duration(directive.report_time_ns))};
+    const TimePoint report_time = subscriber->cluster_bucket.time;
+    if (is_large_debt(directive.headroom, limit) ||
+        (directive.limited_seconds > 0 && now < subscriber->debt_enforced_until)) {
+      subscriber->debt_enforced_until =
+          report_time + get_debt_enforcement_duration(directive.headroom, limit);
+    }
+    if (now < subscriber->debt_enforced_until) {
+      subscriber->debt_bucket = {
+          limit.burst - directive.headroom + subscriber->admitted_count / limits_.get_share(),
+          report_time};
+    }
     subscriber->expiry_time =
-        std::max(subscriber->expiry_time,
-                 now + kMinTrackingDuration +
-                     to_bounded_duration(directive.used_tokens / limit.tokens_per_second));
+        std::max({subscriber->expiry_time, subscriber->debt_enforced_until,
+                  now + kMinTrackingDuration +
+                      to_bounded_duration(directive.used_tokens / limit.tokens_per_second)});
     alert_if_needed(*subscriber, limit, now);
   }
 }

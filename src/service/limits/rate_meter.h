@@ -88,13 +88,18 @@ class RateMeter {
     std::uint32_t packet_count = 0;
     std::uint32_t admitted_count = 0;
     TimePoint oldest_packet_time = TimePoint::max();
+    /// Until then, the card admits only its share of the tokens that `debt_bucket` regains.
+    TimePoint debt_enforced_until = TimePoint::min();
+    /// The cluster's admitted packets, with this card's later ones divided by its share.
+    LeakyBucket debt_bucket;
+    TimePoint last_admission_time{};
   };
 
   std::size_t to_cell_index(SubscriberId id) const { return (id >> 32U) * cells_.size() >> 32U; }
   bool is_tracked_at_once(const ActiveLimit& limit) const {
     return !limit.has_key() || (limit.needs_early_tracking && subscribers_.has_ample_room());
   }
-  static bool lacks_token(const Subscriber& subscriber, const ActiveLimit& limit, TimePoint now);
+  bool lacks_token(const Subscriber& subscriber, const ActiveLimit& limit, TimePoint now) const;
   void update_cell(Cell& cell, const ReachedLimit& reached, std::uint32_t send_ms, TimePoint now);
   Subscriber* track_subscriber(SubscriberId id, const ActiveLimit& limit, TimePoint now);
   void count_tracked_packet(Subscriber& subscriber, const ActiveLimit& limit, bool is_admitted,

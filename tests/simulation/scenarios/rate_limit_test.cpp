@@ -1,5 +1,7 @@
 // `limit rate` applies to a subscriber's packets on all cards together.
 
+#include <numeric>
+
 #include "simulation/scenarios/limit_scenario.h"
 
 namespace flowring::simulation {
@@ -25,6 +27,22 @@ class RateLimitTest : public LimitScenario {
     const RateSummary summary = check_subscriber(subscriber, rate, burst);
     EXPECT_LE(summary.max_window_count, burst + 12 * rate);
     EXPECT_GE(summary.accepted_count, 0.8 * static_cast<double>(summary.expected_count));
+  }
+
+  /// Returns the accepted count of each pulse. A pulse has 1,500 packets for each second of
+  /// `interval`, and at most 1,500, at 200,000 a second.
+  std::vector<std::int64_t> send_pulses(std::uint32_t subscriber, Duration interval,
+                                        Duration duration) {
+    const auto packet_count =
+        static_cast<std::uint32_t>(1500 * std::min(to_seconds(interval), 1.0));
+    std::vector<std::int64_t> accepted_counts;
+    for (Duration elapsed{}; elapsed < duration; elapsed += interval) {
+      bool has_interval_ended = false;
+      environment_.schedule_event(interval, [&] { has_interval_ended = true; });
+      accepted_counts.push_back(open_flows({.subscriber = subscriber}, packet_count, 200'000));
+      EXPECT_TRUE(environment_.run_until([&] { return has_interval_ended; }, 2 * interval));
+    }
+    return accepted_counts;
   }
 };
 
@@ -58,6 +76,42 @@ TEST_F(RateLimitTest, subscriber_that_slows_down_repays_nothing) {
   EXPECT_GT(open_flows({.subscriber = 1}, 2000, 1'000'000), 100);
   environment_.run_for(300ms);
   EXPECT_EQ(open_flows({.subscriber = 1}, 200, 90), 200);
+}
+
+// The first pulse is a sudden flood. check_rate_history() does not apply, because a debt denies
+// packets of a pulse before a single bucket would be empty.
+TEST_F(RateLimitTest, excess_of_pulses_is_bounded_for_each_interval) {
+  for (const auto& [card_count, burst] : {std::pair(4U, 300), {48, 300}, {48, 5}}) {
+    start_cluster(make_config(card_count), make_rate_rules(100, burst));
+    std::uint32_t subscriber = 0;
+    for (const Duration interval : {200ms, 280ms, 400ms, 1000ms, 2500ms, 5000ms}) {
+      SCOPED_TRACE(
+          fmt::format("card_count={} burst={} interval_ms={}", card_count, burst, interval / 1ms));
+      const std::vector counts = send_pulses(++subscriber, interval, 16s);
+      const std::ptrdiff_t window_pulse_count = (10s + interval - 1ns) / interval;
+      std::int64_t max_window_count = 0;
+      for (auto first = counts.begin() + 1; counts.end() - first >= window_pulse_count; ++first) {
+        max_window_count =
+            std::max(max_window_count, std::reduce(first, first + window_pulse_count));
+      }
+      const std::int64_t accepted_count = std::reduce(counts.begin(), counts.end());
+      fmt::print("card_count={} burst={} interval_ms={} first={} accepted={} max_in_10_s={}\n",
+                 card_count, burst, interval / 1ms, counts.front(), accepted_count,
+                 max_window_count);
+      EXPECT_LE(max_window_count, burst + 1200);
+      const double refill_count = std::min<double>(100 * to_seconds(interval), burst);
+      EXPECT_GE(accepted_count, 0.8 * refill_count * static_cast<double>(counts.size()));
+    }
+  }
+}
+
+TEST_F(RateLimitTest, debt_of_pulses_ends) {
+  start_cluster(make_config(12), make_rate_rules(100, 300));
+  send_pulses(1, 1s, 4s);
+  environment_.run_for(9s);
+  EXPECT_EQ(open_flows({.subscriber = 1}, 90, 90), 90);
+  environment_.run_for(11s);
+  EXPECT_EQ(open_flows({.subscriber = 1}, 300, 200'000), 300);
 }
 
 TEST_F(RateLimitTest, low_rate_is_nearly_exact_for_few_subscribers) {
