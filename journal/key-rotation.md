@@ -38,3 +38,8 @@ interoperate. Rings are totally ordered, and every file and process only moves f
   packet needs etcd unless a card fails at that time. A permanent authority would need no restart, but the old key would open etcd
   forever.
 - libcurl 7.87 and later cache the CA file for 24 hours, so the etcd client turns that cache off.
+
+## The command died of SIGPIPE
+
+One test run ended `key rotate` with that signal while it retired the old key, which restarts etcd members. Requests to controllers blocked the signal. Those to etcd relied on the launcher, which ignores it, but a rotation
+also makes them from threads and processes without a launcher. They now block it too. This cause is read from the code, and no directed test covers it.

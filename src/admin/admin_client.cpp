@@ -43,15 +43,14 @@ void set_trusted_authorities(httplib::SSLClient& client, const KeyRing& ring) {
   client.set_ca_cert_path("", "/dev/null");
 }
 
-/// The library writes without MSG_NOSIGNAL. This affects only the calling thread.
+}  // namespace
+
 void block_pipe_signal() {
   sigset_t signals;
   sigemptyset(&signals);
   sigaddset(&signals, SIGPIPE);
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
 }
-
-}  // namespace
 
 std::string format_endpoint(const std::string& ip_address, std::uint16_t port) {
   return ip_address.find(':') == std::string::npos ? fmt::format("{}:{}", ip_address, port)

@@ -18,6 +18,10 @@ std::string format_endpoint(const std::string& ip_address, std::uint16_t port);
 /// Returns the base URL of a controller's admin API for browsers and scripts.
 std::string format_admin_url(const NodeAddress& controller);
 
+/// Call before an HTTP request, because the library writes without MSG_NOSIGNAL. This affects only
+/// the calling thread.
+void block_pipe_signal();
+
 /// Calls the admin API. A command takes effect at most once per call, to however many controllers
 /// it is sent. Not thread-safe. Methods throw HttpError.
 class AdminClient {

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "admin/admin_client.h"
 #include "admin/http_error.h"
 #include "base/text_file.h"
 
@@ -28,6 +29,7 @@ LocalMarker get_data_marker(const ClusterDirectory& directory, std::size_t membe
 
 std::unique_ptr<httplib::SSLClient> make_client(const ClusterDirectory& directory,
                                                 const EtcdMember& member) {
+  block_pipe_signal();
   const TlsFiles files = directory.get_tls_files();
   // The library cannot parse a URL whose IPv6 address has a letter.
   auto client = std::make_unique<httplib::SSLClient>(member.ip_address, member.client_port,
