@@ -5,3 +5,6 @@ The client had been stopped for 14 s, during which every card was restarted and 
 `refused` as `unavailable`, and 29 timed out. No verdict was wrong, and no card was suspected.
 
 Six runs of that commit and six of 8ba53fc8 passed at a load average of 130, with pauses of about 7 s. The cause is unknown. Candidates are a stall of a second, and the changes for clients that poll rarely (226af085).
+
+`test_flood_stages_divide_the_measurement` failed once on df420dc4, beside compilers, simulators and the deletion of two build trees. With 5,000 packets a second and no fault, the median latency was 470 ms, and 1,380 packets timed out.
+The generator also fell behind its schedule, and no card was suspected. Whether the whole machine stalled is unknown.
