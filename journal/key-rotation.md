@@ -43,3 +43,11 @@ interoperate. Rings are totally ordered, and every file and process only moves f
 
 One test run ended `key rotate` with that signal while it retired the old key, which restarts etcd members. Requests to controllers blocked the signal. Those to etcd relied on the launcher, which ignores it, but a rotation
 also makes them from threads and processes without a launcher. They now block it too. This cause is read from the code, and no directed test covers it.
+
+## An independent tester's finds
+
+| Find | Fix |
+|---|---|
+| Running hosts without cards missed the new key, in 3 of 6 cases. They ask every 3 s, and both keys were accepted for 2.5 s | The first step lasts that interval longer. Such a host that is down is still not named, because no member reports it |
+| The silent embedded card of a crashed host blocked the command for the member's retention time | A silent card counts as unreachable |
+| A rotation without a flag undid a simultaneous `--encrypt-links`, in 2 of 3 runs | It follows the newest key's mode. Only the tester's script covers this |

@@ -10,7 +10,7 @@ import subprocess
 
 import pytest
 
-from cluster import finish_traffic, wait_until
+from cluster import finish_traffic, wait_for_steering, wait_until
 from test_admin_api import call_controller
 
 CARD_COUNTS = ("--service-cards", 2, "--interface-cards", 1)
@@ -138,3 +138,17 @@ def test_rotation_waits_for_an_unsupervised_host_and_a_remote_client(start_clust
     copy_client_files(first_host, client)
     assert command.wait(timeout=120) == 0, command.stderr.read()
     stop_traffic(generator)
+
+
+def test_rotation_reaches_hosts_without_cards_and_ignores_a_paused_embedded_client(
+        start_cluster, create_cluster):
+    cluster = start_cluster()
+    hosts = [create_cluster() for _ in range(4)]
+    for index, host in enumerate(hosts):
+        host.run(*cluster.get_join_arguments(is_supervised=True), f"--host=client{index}",
+                 "--service-cards=0", "--interface-cards=0")
+    start_endless_traffic(cluster, "--embedded")
+    os.kill(wait_for_steering(cluster)["pid"], signal.SIGSTOP)
+    cluster.run("key", "rotate", "--timeout=60")
+    token = cluster.run("key", "token").stdout
+    wait_until(lambda: all(host.run("key", "token").stdout == token for host in hosts))

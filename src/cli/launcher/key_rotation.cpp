@@ -41,7 +41,10 @@ class Rotation {
       const std::string reason = find_wait_reason();
       const TimePoint now = Clock::now();
       if (!reason.empty() || ring_ != previous_ring) blocked_time = now;
-      if (now - blocked_time >= kStepDelay) return ring_;
+      // A host without members reports no ring, and must ask for the new key before its use.
+      const bool is_distributing = ring_.accepted && ring_.find_previous_key() == nullptr;
+      const Duration delay = kStepDelay + (is_distributing ? kIdleSyncInterval : Duration{});
+      if (now - blocked_time >= delay) return ring_;
       if (reason.empty()) continue;
       if (now - start_time >= timeout_) {
         throw std::runtime_error(fmt::format(
@@ -124,7 +127,9 @@ class Rotation {
       for (const json& member : status.at(list)) {
         const CardId id = member.at("id");
         const json& gauges = member.at("gauges");
-        if (member.at("reachable").get<bool>()) {
+        // A silent embedded card may have died with its host. Otherwise it reads the key file
+        // later.
+        if (member.at("reachable").get<bool>() && member.at("state") != "silent") {
           unreachable_times_.erase(id);
           const bool is_current =
               gauges.value("key_fingerprint", 0U) == ring_.compute_fingerprint();
@@ -182,12 +187,15 @@ RotationResult rotate_cluster_key(const ClusterDirectory& directory,
   if (directory.has_host_state()) directory.check_owner();
   Rotation rotation(directory, std::chrono::seconds(options.timeout_s));
   KeyRing ring = rotation.wait_for_step();
-  const bool encrypts_links = options.encrypts_links.value_or(ring.get_newest_key().encrypts_links);
+  // Without a flag, this follows the mode that a concurrent rotation sets.
+  const auto select_mode = [&] {
+    return options.encrypts_links.value_or(ring.get_newest_key().encrypts_links);
+  };
   do {
-    ring = update_key_file(directory.get_key_path(), advance_rotation(ring, encrypts_links));
+    ring = update_key_file(directory.get_key_path(), advance_rotation(ring, select_mode()));
     fmt::print(stderr, "{} generation {}\n", describe_step(ring), ring.get_newest_key().generation);
     ring = rotation.wait_for_step();
-  } while (ring.accepted || ring.current.encrypts_links != encrypts_links);
+  } while (ring.accepted || ring.current.encrypts_links != select_mode());
   return {ring.current, rotation.list_down_hosts()};
 }
 

@@ -14,7 +14,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kIdleSyncInterval = 3s;
 constexpr Duration kRotationSyncInterval = 250ms;
 
 /// The members restart in the order of their indexes, each while the others are healthy. A host

@@ -6,6 +6,9 @@
 
 namespace flowring {
 
+/// How often a host without a controller asks whether a rotation has begun.
+inline constexpr Duration kIdleSyncInterval = std::chrono::seconds(3);
+
 /// The state of a controller's host.
 struct ControllerKeyReport {
   std::string ip_address;
