@@ -7,7 +7,7 @@ namespace flowring {
 /// Whether the parser verifies checksums: that of the IPv4 header, and the transport checksum of a
 /// packet that can create or close a record. A packet with a bad one is `invalid`. The default is
 /// kIgnore, because verification reads payloads, and devices usually do it. Choose another mode if
-/// yours does not. See journal/bridge-speed.md.
+/// yours does not. See journal/decisions/bridge-speed.md.
 enum class ChecksumMode : std::uint8_t {
   kIgnore,  ///< For a frame that its device has verified.
   kVerify,

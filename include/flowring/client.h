@@ -25,11 +25,11 @@ struct ClientOptions {
   std::size_t max_pending_packet_count = std::size_t{1} << 20U;
   /// wait() polls without yielding before it sleeps, which saves a system call in each poll; that
   /// gain was not measured. Off because it delays other threads on the core, so set it only for a
-  /// thread that has a core to itself. See journal/idle-strategy.md.
+  /// thread that has a core to itself. See journal/decisions/idle-strategy.md.
   bool has_dedicated_core = false;
   /// Uses only this host's interface cards while one is available, which saves a network hop. Off
   /// because those cards then carry all of this host's load, so set it if each host has enough for
-  /// its own clients. The figures of journal/host-path.md use it.
+  /// its own clients. The figures of journal/decisions/host-path.md use it.
   bool prefers_local_cards = false;
 };
 
@@ -40,7 +40,7 @@ enum class Steering : std::uint8_t {
   /// The calling thread, as an interface card of its own. That saves a copy and two hops, but costs
   /// a log entry, a copy of the ring and a link to each service card, so it is for long-running
   /// threads with many packets. Whenever it cannot steer, the client uses the cluster's interface
-  /// cards. See journal/embedded-steering.md.
+  /// cards. See journal/decisions/embedded-steering.md.
   kEmbedded,
 };
 

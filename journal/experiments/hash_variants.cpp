@@ -1,4 +1,4 @@
-// Compares the designs of journal/keyed-hash.md. From the repository root:
+// Compares the designs of journal/decisions/keyed-hash.md. From the repository root:
 //   g++ -std=c++20 -O3 -march=x86-64-v3 -maes -Isrc -Iinclude -o /tmp/hash_variants
 //       journal/experiments/hash_variants.cpp src/packet/flow_hasher.cpp
 

@@ -1,5 +1,5 @@
 // A replacement for copy_to_queue() in src/transport/shared_memory/message_queue.h that bypasses
-// the cache. It lost to `rep movsb`: see journal/shared-memory-link.md.
+// the cache. It lost to `rep movsb`: see journal/decisions/shared-memory-link.md.
 
 #include <immintrin.h>
 

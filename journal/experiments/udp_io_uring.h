@@ -1,4 +1,4 @@
-// UdpSocket's two system calls through io_uring (liburing 2.3). See journal/udp-link.md.
+// UdpSocket's two system calls through io_uring (liburing 2.3). See journal/decisions/udp-link.md.
 // It replaced sendmmsg() by send_messages(), recvmmsg() by receive_datagrams(), and the descriptor
 // that a sleeping node polls by get_descriptor().
 

@@ -3,7 +3,7 @@
 #include <cstddef>
 
 // A failover's backlog takes megabytes of heap at once. In a virtual machine the first touch of a
-// page costs up to 15 us, which would dominate its drain. See journal/failover-stalls.md.
+// page costs up to 15 us, which would dominate its drain. See journal/decisions/failover-stalls.md.
 
 namespace flowring {
 

@@ -87,7 +87,7 @@ void register_bridge_command(CLI::App& app, GlobalOptions& options) {
           ->default_str("64M, or 1G with --dpdk");
   add_dpdk_options(*command, *arguments);
   // A thread gains about 20%, but every four then need an interface card on its own core. It suits
-  // a host with few cores or queues (journal/bridge-speed.md).
+  // a host with few cores or queues (journal/decisions/bridge-speed.md).
   const CLI::Option* standalone_steering =
       command->add_flag("--standalone-steering")
           ->description("Send packets through the cluster's interface cards, as without --dpdk")

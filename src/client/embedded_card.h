@@ -17,7 +17,7 @@ struct EmbeddedCardConfig {
 
 /// An interface card inside a client, which steers only that client's packets. The client treats it
 /// as its preferred session, and fails over between it and the standalone cards by rule 15.
-/// Not thread-safe. See journal/embedded-steering.md.
+/// Not thread-safe. See journal/decisions/embedded-steering.md.
 class EmbeddedCard final : public IngressSession,
                            private MemberAgent::Listener,
                            private VerdictSink {

@@ -30,7 +30,7 @@ DatagramDigest compute_datagram_digest(const DatagramKey& key, std::uint32_t inp
 ///   4. The owner answers all requests with the verdict.
 ///
 /// If a shared datagram then completes here, the client decides it as usual and withdraws its
-/// requests. See journal/fragment-reassembly.md.
+/// requests. See journal/decisions/fragment-reassembly.md.
 class FragmentTracker {
  public:
   /// It only saves requests: no verdict of a datagram at one client depends on it.

@@ -7,7 +7,8 @@
 namespace flowring {
 
 inline ParsedPacket FrameSubmitter::parse_frame(const RawFrame& frame) {
-  // Loading the span whole would stall on the caller's two stores (journal/packet-parser.md).
+  // Loading the span whole would stall on the caller's two stores
+  // (journal/decisions/packet-parser.md).
   const std::byte* data = frame.bytes.data();
   asm("" : "+r"(data));
   return parse_packet({.link_type = frame.link_type,

@@ -7,7 +7,7 @@
 
 // The messages of a reader that looks for the records of many addresses. It sends the addresses to
 // every service card, and then asks each for the partitions that it still lacks. See
-// journal/address-purge.md.
+// journal/decisions/address-purge.md.
 
 namespace flowring {
 

@@ -9,7 +9,8 @@
 #include "cluster/member.h"
 
 // How a capacity, the cards' record limits and the hosts' memory follow from each other. A domain
-// here is a failure domain, or a host if the cluster has only one. See journal/capacity.md.
+// here is a failure domain, or a host if the cluster has only one. See
+// journal/decisions/capacity.md.
 
 namespace flowring {
 

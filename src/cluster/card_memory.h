@@ -9,7 +9,7 @@
 #include "conntrack/result_log_size.h"
 #include "table/memory_limit.h"
 
-// The most private memory that a card's process takes. See journal/memory-limit.md.
+// The most private memory that a card's process takes. See journal/decisions/memory-limit.md.
 
 namespace flowring {
 

@@ -7,7 +7,7 @@
 #include "policy/statement.h"
 
 // The sizes of a service card's state for a policy's limits, by its record limit.
-// See journal/subscriber-limits.md.
+// See journal/decisions/subscriber-limits.md.
 
 namespace flowring {
 

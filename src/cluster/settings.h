@@ -26,7 +26,7 @@ struct Settings {
   Duration slow_rejoin_delay = std::chrono::seconds(5);
   Duration dead_member_retention = std::chrono::minutes(10);
   /// Off by default, because any segment that the policy would admit as new then opens a record.
-  /// Set it for a cutover without a listing of the connections (journal/cutover.md).
+  /// Set it for a cutover without a listing of the connections (journal/decisions/cutover.md).
   Duration tcp_pickup_duration{};
   Timeouts timeouts;
   std::uint32_t unconfirmed_quota_percent = 33;
@@ -34,7 +34,7 @@ struct Settings {
   std::uint32_t max_challenge_rate = 10'000'000;
   /// 0 keeps a flood that repeats its SYNs from taking any of the quota's reserve, but clients that
   /// get no challenge then cannot connect. Set it only if every client of the library sends
-  /// replies. See journal/syn-challenges.md.
+  /// replies. See journal/decisions/syn-challenges.md.
   std::uint32_t admit_retransmitted_syns = 1;
   std::uint32_t max_load_shift_percent = 9;
   std::uint32_t min_slowdown_percent = 55;

@@ -8,7 +8,8 @@
 #include "packet/ip_protocol.h"
 
 /// UDP to port 53 is mostly one query and its answer, whose record must expire soon. A flow that
-/// continues, such as a tunnel, gets the timeouts of Linux. See journal/linux-differences.md.
+/// continues, such as a tunnel, gets the timeouts of Linux. See
+/// journal/decisions/linux-differences.md.
 namespace flowring {
 
 /// Bits of `shared_flags`, so each change is a write.

@@ -62,7 +62,7 @@ struct Transition {
 /// Memoizes decide_packet() for the TCP segments whose decision needs no key. The state machine
 /// reads only a record's flags and the outcomes of classify_segment(), so few cases occur, and
 /// looking one up needs neither a decryption nor an unpredictable branch. Not thread-safe. See
-/// journal/short-write-path.md.
+/// journal/decisions/short-write-path.md.
 class TransitionCache {
  public:
   /// Returns an idle time below which no TCP record has expired. It is 0 while `rules` make every

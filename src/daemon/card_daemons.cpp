@@ -29,7 +29,7 @@ void run_card(const DaemonConfig& config, CardConfig card_config, std::size_t he
   // A yield forfeits the rest of the time slice, so a long one starves a card that shares its core.
   constexpr std::uint64_t kTimeSliceNs = 400'000;
   // A packet passes its interface card twice. This gives that card three turns in each round of its
-  // CPU. See journal/cpu-balancing.md.
+  // CPU. See journal/decisions/cpu-balancing.md.
   constexpr std::uint64_t kInterfaceTimeSliceNs = 130'000;
   set_time_slice(config.role == MemberRole::kInterfaceCard && !config.shared_cpus.empty()
                      ? kInterfaceTimeSliceNs

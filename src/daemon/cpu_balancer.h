@@ -26,7 +26,7 @@ struct alignas(128) CpuLoad {
 using CpuLoadTable = std::array<CpuLoad, CPU_SETSIZE>;
 
 /// Decides when a card leaves a saturated CPU for a less loaded one. The kernel cannot do that,
-/// because a polling thread always appears fully busy. See journal/cpu-balancing.md.
+/// because a polling thread always appears fully busy. See journal/decisions/cpu-balancing.md.
 ///
 /// An interface card needs most of a core, and would saturate any other that it moved to. So it
 /// leaves only to separate from another interface card, and otherwise its neighbours leave.

@@ -28,15 +28,15 @@ struct ControllerOptions {
   std::string etcd_key_file;
   std::string etcd_database_file;
   /// Saves an isolated test network a certificate authority. Off because anyone on the network
-  /// could then rewrite the policy. See journal/metadata-store.md.
+  /// could then rewrite the policy. See journal/decisions/metadata-store.md.
   bool etcd_allow_insecure_http = false;
   /// Keeps snapshots from filling etcd's quota. Off because compaction breaks other applications'
-  /// watches; `up` sets it for its own members. See journal/metadata-store.md.
+  /// watches; `up` sets it for its own members. See journal/decisions/metadata-store.md.
   bool etcd_compact_history = false;
   std::uint64_t start_generation = 1;
   /// A raised `start_generation` then continues a cluster that still runs. Off because a start must
   /// wait for each host's statement that its cards have exited, which only `up` and `join` send, so
-  /// `up` sets it. See journal/bug-repeated-up-empties-table.md.
+  /// `up` sets it. See journal/bugs/launcher/repeated-up-empties-table.md.
   bool rejoin_running_cluster = false;
   std::uint32_t start_delay_ms = 1000;
   std::uint32_t initial_service_card_count = kMinServiceCardCount;
@@ -64,11 +64,11 @@ struct DaemonConfig {
   std::vector<int> cpus;
   /// Polls without yielding, which saves a system call in each cycle; that gain was not measured.
   /// Off because it would starve another thread on the CPU. `up` sets it for a card that is alone
-  /// on its CPU. See journal/idle-strategy.md.
+  /// on its CPU. See journal/decisions/idle-strategy.md.
   bool dedicated_cpu = false;
   /// Lengthens the polling times. At 16, 987 cards on one host carried 7 to 32 M packets/s, and
   /// under 0.5 M before. A card that has a core would only notice events later, so `up` sets a
-  /// third of the cards on the fullest CPU. See journal/crowded-hosts.md.
+  /// third of the cards on the fullest CPU. See journal/decisions/crowded-hosts.md.
   std::uint32_t polling_interval_factor = 1;
   /// The CPUs to which the polling thread may move, and the file that names their CpuLoadTable.
   std::vector<int> shared_cpus;

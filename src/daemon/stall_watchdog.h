@@ -14,7 +14,7 @@ namespace flowring {
 
 /// Moves a busy polling thread to another CPU when it has waited too long for its own. Kernel
 /// threads can keep a CPU for tens of milliseconds, and the kernel never moves a pinned thread.
-/// See journal/failover-stalls.md. Only the polling thread, which creates it, calls its
+/// See journal/decisions/failover-stalls.md. Only the polling thread, which creates it, calls its
 /// methods.
 class StallWatchdog {
  public:

@@ -20,7 +20,8 @@ constexpr Duration kBatchInterval = 500ms;
 constexpr std::size_t kThreadCount = 5;
 /// A thread polls while it awaits deletions, so it collects this many first.
 constexpr std::size_t kMinRecordCount = 1024;
-/// With 2,048, the packets' p99 was up to 1.5 times as high. See journal/address-purge.md.
+/// With 2,048, the packets' p99 was up to 1.5 times as high. See
+/// journal/decisions/address-purge.md.
 constexpr std::size_t kMaxPendingDeletionCount = 384;
 constexpr std::size_t kMaxRequestCount = 16384;
 /// Opening links delays the cards' packets, so they are kept for later requests.

@@ -10,7 +10,7 @@
 namespace flowring {
 
 /// An address in the notation of inet_ntop(), which is too slow for a whole table
-/// (journal/conntrack-command.md).
+/// (journal/decisions/conntrack-command.md).
 struct AddressText {
   /// An IPv4 address occupies the first 4 bytes of `address`.
   AddressText(const Ipv6Address& address, std::uint8_t ip_version);

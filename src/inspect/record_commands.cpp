@@ -12,7 +12,7 @@ namespace flowring {
 namespace {
 
 /// Commands queue with packets, so few are outstanding. Loads have several threads, each with
-/// this limit (journal/record-command-speed.md).
+/// this limit (journal/decisions/record-command-speed.md).
 constexpr std::size_t kMaxPendingLoadCount = 512;
 constexpr std::size_t kMaxPendingDeletionCount = 2048;
 constexpr std::size_t kBatchSize = 64;

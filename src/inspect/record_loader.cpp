@@ -17,7 +17,7 @@
 namespace flowring {
 namespace {
 
-/// Each parses about 2 M records a second (journal/record-command-speed.md).
+/// Each parses about 2 M records a second (journal/decisions/record-command-speed.md).
 constexpr unsigned kMaxThreadCount = 8;
 constexpr std::size_t kBlockSize = 1U << 20U;
 constexpr std::uint64_t kMaxReportedLineCount = 10;

@@ -8,7 +8,7 @@ namespace flowring {
 namespace {
 
 /// Bounds a duty cycle, for which replies and new packets wait. Only requests gain from waiting,
-/// since they form larger messages. See journal/crowded-hosts.md.
+/// since they form larger messages. See journal/decisions/crowded-hosts.md.
 constexpr std::size_t kMaxSentLinksPerCycle = 64;
 
 }  // namespace

@@ -20,7 +20,7 @@ inline __m128i derive_cipher_key(const HashKey& hash_key, std::uint64_t label) {
 }
 
 /// Orders the endpoints of descriptors, and converts between their keys and FlowIds. Immutable and
-/// thread-safe. See journal/flow-ids.md.
+/// thread-safe. See journal/decisions/flow-ids.md.
 ///
 /// The id is AES-128 CBC-MAC under a derived key for each family. An IPv4 key is one block, so its
 /// id is a permutation of it. An IPv6 key is three: two hold the KeyRemainder, and the last holds

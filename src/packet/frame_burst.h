@@ -80,7 +80,7 @@ template <typename Address, typename PlainHandler, typename OtherHandler>
 /// Calls `handle_plain_frames(descriptors, frame_mask)` with those that parse_plain_packet()
 /// accepts, and `handle_other_frame(frame_index)` with each of the others, which need
 /// parse_packet(). The calls keep the order within each address family. One family is parsed after
-/// the other, so that no branch depends on their mix (journal/frame-bursts.md).
+/// the other, so that no branch depends on their mix (journal/decisions/frame-bursts.md).
 template <typename Frame, typename PayloadFinder, typename PlainHandler, typename OtherHandler>
 [[gnu::always_inline]] inline void parse_burst(std::span<const Frame> frames,
                                                SegmentEndCache& segment_ends,

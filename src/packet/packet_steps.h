@@ -28,7 +28,7 @@ class PacketSteps {
   /// Leaves the unused descriptors uninitialized: the parser constructs one object per packet.
   explicit PacketSteps(const Descriptor<Address>& first_step) {
     // A copy of the whole struct would stall on the parser's narrow stores
-    // (journal/packet-parser.md).
+    // (journal/decisions/packet-parser.md).
     Descriptor<Address>& step = descriptors_[0];
     step.source_address = first_step.source_address;
     step.destination_address = first_step.destination_address;

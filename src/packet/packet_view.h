@@ -61,7 +61,8 @@ class PacketView {
     return value;
   }
 
-  // Not a ByteSpan, with which GCC 12 keeps every view on the stack (journal/packet-parser.md).
+  // Not a ByteSpan, with which GCC 12 keeps every view on the stack
+  // (journal/decisions/packet-parser.md).
   const std::byte* data_ = nullptr;
   std::size_t captured_length_ = 0;
   std::size_t length_ = 0;

@@ -16,7 +16,7 @@ namespace flowring {
 /// is the end of all that this host has sent, which no record holds: a descriptor has one number.
 ///
 /// Direct-mapped by connection and direction. After an eviction the RST stays unverified, and ends
-/// nothing. Not thread-safe. See journal/reset-validation.md.
+/// nothing. Not thread-safe. See journal/decisions/reset-validation.md.
 class SegmentEndCache {
  public:
   /// Call with each TCP segment and its `descriptor`, in order. May change the kind of an RST

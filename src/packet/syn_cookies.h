@@ -9,7 +9,7 @@ namespace flowring {
 
 /// Computes the acknowledgement number of the SYN-ACK that challenges a SYN. It depends only on the
 /// cluster's key and the tuple, so any client can issue it and any owner can verify it. Immutable.
-/// See journal/syn-challenges.md.
+/// See journal/decisions/syn-challenges.md.
 class SynCookies {
  public:
   explicit SynCookies(const HashKey& hash_key) : cipher_(derive_cipher_key(hash_key, kKeyLabel)) {}

@@ -2,7 +2,7 @@ find_package(pegtl 3 REQUIRED)
 find_package(OpenSSL 3.0 REQUIRED GLOBAL)
 flowring_add_module(policy flowring_packet)
 target_link_libraries(flowring_policy PRIVATE taocpp::pegtl OpenSSL::Crypto)
-# Merging the loads of a query's fields defeats store forwarding. See journal/first-packets.md.
+# Merging the loads of a query's fields defeats store forwarding. See journal/decisions/first-packets.md.
 set_source_files_properties(classifier.cpp PROPERTIES COMPILE_OPTIONS -fno-tree-slp-vectorize)
 
 # Embeds the default policy as a string literal.

@@ -11,7 +11,7 @@
 //
 // A chunk of StoredSet::Type::kDeadlines holds records in the order of their deadlines: the seconds
 // since 1970 in 4 bytes, then an interval as in the set itself. The intervals are disjoint. See
-// journal/policy-element-timeouts.md.
+// journal/decisions/policy-element-timeouts.md.
 
 namespace flowring {
 

@@ -6,7 +6,7 @@
 namespace flowring::policy {
 
 /// Divides all device paths into two sides by the first test of a device in one rule. Side 1 has
-/// the paths that pass it. See journal/steady-path-sides.md.
+/// the paths that pass it. See journal/decisions/steady-path-sides.md.
 class PathSplit {
  public:
   /// Requires `rule.tests_devices()`.

@@ -9,7 +9,7 @@
 #include <vector>
 
 // A large set travels and is stored apart from its policy's text, as chunks that are named by their
-// content. See journal/policy-large-sets.md.
+// content. See journal/decisions/policy-large-sets.md.
 
 namespace flowring {
 

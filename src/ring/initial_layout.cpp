@@ -11,7 +11,7 @@ constexpr std::size_t kCandidateCount = 16;
 
 /// In a ring of many cards, each has this many neighbours, which are both its replicas and its
 /// owners. Fewer mean fewer queues to poll and fuller messages, but each inherits more of a failed
-/// card. See journal/packet-path-speed.md.
+/// card. See journal/decisions/packet-path-speed.md.
 constexpr std::uint32_t kNeighbourCount = 16;
 constexpr std::uint32_t kMinCardCountForRepetition = 24;
 

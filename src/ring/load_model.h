@@ -62,8 +62,8 @@ enum class Tolerance {
 
 /// The planner's objective function, maintained incrementally. The penalty sums each card's
 /// deviation in owned load, held load and token count, the load that one card would inherit from
-/// another's failure above a limit, and the load that has moved. journal/ring-planner.md gives the
-/// gain of each term. Not thread-safe. `cards` must outlive the model.
+/// another's failure above a limit, and the load that has moved. journal/decisions/ring-planner.md
+/// gives the gain of each term. Not thread-safe. `cards` must outlive the model.
 class LoadModel {
  public:
   LoadModel(const CardSet& cards, std::span<const std::uint32_t> token_counts, double total_load);

@@ -43,7 +43,8 @@ struct BatchOrigin {
 };
 
 /// The origins and extensions of a RequestPool's batches. Consecutive batches share an equal
-/// origin, so a message needs work only where the origin changes. See journal/steering-speed.md.
+/// origin, so a message needs work only where the origin changes. See
+/// journal/decisions/steering-speed.md.
 class BatchOrigins {
  public:
   static constexpr std::uint32_t kNoOrigin = UINT32_MAX;

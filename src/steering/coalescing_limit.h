@@ -9,7 +9,7 @@ namespace flowring {
 /// The age up to which a large batch may keep its verdicts until it is complete. It follows the
 /// usual reply time, so it is zero while replies are fast, and one slow card does not raise it.
 /// It is kMaxAge while nearly all batches are full, because the clients are then behind.
-/// See journal/verdict-groups.md.
+/// See journal/decisions/verdict-groups.md.
 class CoalescingLimit {
  public:
   static constexpr Duration kMaxAge = std::chrono::microseconds(250);

@@ -48,7 +48,8 @@ class RemainderSender {
 
  private:
   /// Expands one kind of requests for a period once their misses cost more than that would. No miss
-  /// is seen during the period, so it doubles if they resume at once. See journal/write-path.md.
+  /// is seen during the period, so it doubles if they resume at once. See
+  /// journal/decisions/write-path.md.
   class MissMonitor {
    public:
     void record_miss() { miss_cost_ += kRequestsPerMiss; }

@@ -119,11 +119,11 @@ struct EtcdConfig {
   std::filesystem::path certificate_file = {};
   std::filesystem::path key_file = {};
   /// Permits http endpoints off loopback. Off because anyone on the network could then rewrite the
-  /// policy; turn it on only for an isolated test network. See journal/metadata-store.md.
+  /// policy; turn it on only for an isolated test network. See journal/decisions/metadata-store.md.
   bool allows_insecure_http = false;
   /// Discards etcd's revision history after each snapshot, which keeps etcd below its space quota.
   /// Off because it covers every application's keys; turn it on for an etcd that holds only this
-  /// cluster's. See journal/metadata-store.md.
+  /// cluster's. See journal/decisions/metadata-store.md.
   bool compacts_history = false;
 };
 

@@ -4,7 +4,7 @@
 #include <cstdint>
 
 // The memory of a card's tables, for any mix of the address families and any change of it. The card
-// enforces it, and the launcher checks a host for it. See journal/memory-limit.md.
+// enforces it, and the launcher checks a host for it. See journal/decisions/memory-limit.md.
 
 namespace flowring {
 

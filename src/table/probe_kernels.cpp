@@ -53,7 +53,7 @@ void probe_buckets(ProbeState& state, const ProbeColumns& probes, const SteadyFi
   constexpr std::size_t kRefetchDistance = 8;
   const std::size_t count = probes.count;
   // A prefetch retires only after its page walk, so the walks overlap only as far as the reorder
-  // buffer spans this loop. See journal/table-layout.md.
+  // buffer spans this loop. See journal/decisions/table-layout.md.
   for (const Slot* bucket : std::span(probes.slots).first(count)) {
     prefetch_line(bucket);
   }

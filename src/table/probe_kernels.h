@@ -10,7 +10,7 @@
 #include "table/table_view.h"
 
 // The state of a LookupBatch, and the kernels that advance it. Each kernel has a portable version
-// and one for AVX-512, with equal results. See journal/vector-lookups.md.
+// and one for AVX-512, with equal results. See journal/decisions/vector-lookups.md.
 
 namespace flowring {
 

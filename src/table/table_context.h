@@ -15,7 +15,7 @@ namespace flowring {
 /// What all tables of one card share: memory, the hash function and the choice of their sizes.
 ///
 /// The tables of a nearly empty card grow with their entries. From kPlanStartOccupancy on, each has
-/// a planned size, which suffices up to `entry_limit`. See journal/table-growth.md.
+/// a planned size, which suffices up to `entry_limit`. See journal/decisions/table-growth.md.
 class TableContext {
  public:
   /// Fractions of `entry_limit`.

@@ -14,7 +14,7 @@ struct IdleConfig {
   /// the traffic, so that occasional heartbeats cause almost no polling.
   Duration max_polling_time = std::chrono::milliseconds(2);
   /// Multiplies the polling times, and the duration from which a yield counts as slow, because a
-  /// round of many cards on one CPU takes milliseconds. See journal/crowded-hosts.md.
+  /// round of many cards on one CPU takes milliseconds. See journal/decisions/crowded-hosts.md.
   std::uint32_t polling_interval_factor = 1;
 };
 

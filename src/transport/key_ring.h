@@ -5,7 +5,7 @@
 
 #include "transport/cluster_key.h"
 
-// The content of a key file, and the steps of a rotation. See journal/key-rotation.md.
+// The content of a key file, and the steps of a rotation. See journal/decisions/key-rotation.md.
 
 namespace flowring {
 
@@ -15,7 +15,7 @@ struct AccessKey {
   std::uint32_t generation = 0;
   /// If true, UDP frames are encrypted, which hides subscribers' addresses from the network. Off
   /// because it costs 4.5 to 9% of the verdicts per core between hosts; set it if others can read
-  /// that network. See journal/link-encryption.md.
+  /// that network. See journal/decisions/link-encryption.md.
   bool encrypts_links = false;
 
   bool operator==(const AccessKey&) const = default;

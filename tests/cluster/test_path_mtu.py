@@ -1,4 +1,4 @@
-"""Paths that drop large packets. See journal/bug-large-packets-of-the-leader-are-lost.md."""
+"""Paths that drop large packets. See journal/bugs/links/large-packets-of-the-leader-are-lost.md."""
 
 import contextlib
 import time

@@ -349,7 +349,7 @@ void ReportVerifier::find_failed_links(const MemberTable& members, TimePoint now
       Duration timeout =
           timeouts_.get_link_timeout(cuts_.contains(get_side_pair(nodes.first, nodes.second)));
       // An overloaded service card must not move all embedded cards' packets to a few standalone
-      // ones. See journal/embedded-steering.md.
+      // ones. See journal/decisions/embedded-steering.md.
       if (members.find_member(nodes.first)->is_embedded()) {
         timeout += state_.get_settings().max_stall;
       }

@@ -19,7 +19,7 @@ bool is_below_share(const ClusterState& state, const Member& card);
 /// It is **slow** if its load does not explain that: it is saturated but decides far fewer packets
 /// than healthy cards can, or it answers probes, which never queue behind packets, `slow_delay`
 /// later than they do.
-/// See journal/slow-parts.md.
+/// See journal/decisions/slow-parts.md.
 class SlowCardMonitor {
  public:
   /// The references must outlive the monitor.

@@ -17,7 +17,7 @@ namespace {
 /// After a reboot, the other hosts must first resolve this one's link-layer address again.
 constexpr std::uint32_t kNetworkStartDelayMs = 3000;
 
-/// Any host may join later, and idle relays cost nothing. See journal/host-path.md.
+/// Any host may join later, and idle relays cost nothing. See journal/decisions/host-path.md.
 bool should_choose_relay_port(const ClusterOptions& options, const HostState& state) {
   return !options.relay_port &&
          (options.relay_count ||
@@ -131,7 +131,7 @@ void start_control_plane(const ClusterDirectory& directory, const ClusterOptions
   controller.capacity = plan.capacity;
   controller.replaces_capacity = options.capacity.has_value();
   // The busy time of cards that share a core follows their neighbours, and balancing it moved
-  // records without end, so only their packets are balanced (journal/load-aware-ring.md).
+  // records without end, so only their packets are balanced (journal/decisions/load-aware-ring.md).
   const std::size_t service_core_count = state.cpu_layout.service_cpus.size();
   if (service_core_count != 0 && service_core_count < plan.counts.service) {
     controller.initial_settings["min_slowdown_percent"] = "0";

@@ -9,7 +9,7 @@ namespace flowring {
 struct StoreOptions {
   /// Empty for the directory's previous store, or SQLite in a new directory. With etcd, three
   /// controllers survive the loss of one. It is not the default because it needs the etcd program,
-  /// and a commit takes 5.7 ms against 0.6 ms. See journal/metadata-store.md.
+  /// and a commit takes 5.7 ms against 0.6 ms. See journal/decisions/metadata-store.md.
   std::string metadata_store;
   /// The two other hosts that run a controller and an etcd member.
   std::vector<std::string> controller_peers;

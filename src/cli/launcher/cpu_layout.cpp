@@ -20,7 +20,7 @@ constexpr std::size_t kMinCpuCountForControlCpu = 4;
 /// The polling intervals suit this many cards on a CPU, and grow in proportion to more.
 constexpr int kUsualCardsPerCpu = 3;
 /// With more cards per core, a round of their cycles is too long for the CpuBalancer to measure.
-/// They then stay on their CPUs. See journal/crowded-hosts.md.
+/// They then stay on their CPUs. See journal/decisions/crowded-hosts.md.
 constexpr std::uint32_t kMaxBalancedCardsPerCore = 10;
 
 bool is_crowded(const Machine& machine, CardCounts counts) {

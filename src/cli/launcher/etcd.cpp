@@ -115,7 +115,7 @@ std::vector<std::string> make_etcd_arguments(const ClusterDirectory& directory,
       "--initial-advertise-peer-urls=" + format_peer_url(member),
       fmt::format("--initial-cluster={}", fmt::join(peers, ",")), "--pre-vote",
       "--heartbeat-interval=50", "--election-timeout=500",
-      // etcd keeps these entries and 5,000 more in memory. See journal/etcd-memory.md.
+      // etcd keeps these entries and 5,000 more in memory. See journal/decisions/etcd-memory.md.
       "--snapshot-count=2000", "--logger=zap",
       "--log-level=error"};  // At "warn", etcd 3.4 logs every gateway request over TLS.
   const TlsFiles files = directory.get_tls_files();

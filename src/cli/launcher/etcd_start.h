@@ -5,7 +5,7 @@
 // When a host's etcd member may start. The disk of a controller peer may be an old image, which
 // nothing on the host reveals, so a new quorum must include the newest log. A member is therefore
 // deferred until the other two have a quorum, or a waiting one has an older log. The oldest of the
-// three thus never votes in a first quorum. See journal/etcd-start-order.md.
+// three thus never votes in a first quorum. See journal/decisions/etcd-start-order.md.
 //
 // A member that is known to be old, empty or damaged is excluded: it is replaced once the other two
 // have a quorum. A deferred or excluded member has no pid file, and the host's controller serves

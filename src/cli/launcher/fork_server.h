@@ -11,7 +11,7 @@ namespace flowring {
 
 /// Starts commands of this executable by forking one new instance of it. Their address space layout
 /// is random, but the same, so those that share a core also share its branch predictions. See
-/// journal/crowded-hosts.md. Not thread-safe.
+/// journal/decisions/crowded-hosts.md. Not thread-safe.
 class ForkServer {
  public:
   ForkServer() = default;

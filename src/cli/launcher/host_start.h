@@ -27,7 +27,7 @@ struct HostOptions {
   std::uint32_t timeout_s = kDefaultLaunchTimeoutSeconds;
   bool skips_wait = false;
   /// `--no-restart` leaves an exited process down. Off because one more failure can then stop saved
-  /// connections; set it if a test or a script restarts them. See journal/supervisor.md.
+  /// connections; set it if a test or a script restarts them. See journal/decisions/supervisor.md.
   bool skips_supervision = false;
 };
 

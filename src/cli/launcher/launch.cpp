@@ -344,7 +344,7 @@ void Launch::wait_until_relays_listen() const {
 void Launch::restart_relay(std::uint32_t relay_index) {
   ports_.lock_port(get_relay_address(state_, relay_index).port);
   // In a session of its own, a polling relay's sched_yield() would not pass the core to a card. See
-  // journal/host-path.md.
+  // journal/decisions/host-path.md.
   start_subcommand(
       get_relay_process_name(state_, relay_index),
       {"relay", "--address", state_.address.ip_address, "--port", std::to_string(state_.relay_port),

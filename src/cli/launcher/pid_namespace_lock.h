@@ -5,7 +5,7 @@
 #include "transport/file_descriptor.h"
 
 // A pid is valid only in its PID namespace. So each started process holds a lock that names its
-// namespace, and that the kernel releases at its exit. See journal/pid-namespace-lock.md.
+// namespace, and that the kernel releases at its exit. See journal/decisions/pid-namespace-lock.md.
 
 namespace flowring {
 

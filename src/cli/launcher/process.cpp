@@ -44,7 +44,7 @@ std::vector<ProcessHandle> wait_while(bool (*predicate)(const ProcessHandle&),
 }
 
 /// etcd would send its peers' traffic through a proxy that the environment names, and let its heap
-/// grow to twice the live data. See journal/etcd-memory.md.
+/// grow to twice the live data. See journal/decisions/etcd-memory.md.
 std::vector<char*> make_environment() {
   static std::string memory_limit = "GOMEMLIMIT=1GiB";
   std::vector<char*> variables;

@@ -20,7 +20,7 @@ struct CardCounts {
 };
 
 /// Returns counts for which each card has a core of its own, from 8 cores on. A quarter of the
-/// cores remains for clients, relays and the controller. See journal/default-layout.md.
+/// cores remains for clients, relays and the controller. See journal/decisions/default-layout.md.
 CardCounts choose_card_counts(const Machine& machine);
 
 /// Returns a capacity, per local service card, whose records need at most a quarter of the memory.

@@ -12,7 +12,7 @@ namespace flowring {
 std::string describe_loss(std::uint64_t partition_count);
 
 /// The recent events. They are a function of the log, so every controller derives the same ones,
-/// also after a restart, and they cost no entry. See journal/health.md.
+/// also after a restart, and they cost no entry. See journal/decisions/health.md.
 class EventHistory {
  public:
   /// Applies separately to routine events and to the others, so that those evict no failure.

@@ -12,7 +12,7 @@ namespace flowring {
 ///
 /// A card is **backlogged** while packets or writes wait `slow_delay` for it. It is **slow** if its
 /// host is distant, or if it is saturated and has fallen get_max_lost_time() behind healthy cards.
-/// At most one part is out for slowness. See journal/detector-redesign.md.
+/// At most one part is out for slowness. See journal/decisions/detector-redesign.md.
 struct SlowPartSelector {
   /// Returns the backlogged cards of the part with the slowest card, or one end of the only path on
   /// which writes wait, or the embedded cards whose own link is slow.

@@ -12,7 +12,7 @@
 namespace flowring {
 
 /// Decides from the heartbeats of the service cards when the ring should follow their load.
-/// Not thread-safe. See journal/load-aware-ring.md.
+/// Not thread-safe. See journal/decisions/load-aware-ring.md.
 class LoadMonitor {
  public:
   struct CardReport {

@@ -14,7 +14,7 @@ namespace flowring {
 namespace {
 
 /// Packets wait until both of their cards have an entry, and cards that wait fetch it from each
-/// other. So a plan is committed in parts of about one message. See journal/scale-out.md.
+/// other. So a plan is committed in parts of about one message. See journal/decisions/scale-out.md.
 constexpr std::size_t kMaxTokenChangeCount = 2048;
 /// Marks the tokens of an incomplete plan as stale.
 constexpr std::uint64_t kPartialInputHash = 0;

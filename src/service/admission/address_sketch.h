@@ -21,7 +21,7 @@ enum class Scope : std::uint8_t {
 };
 
 /// A connection counts in each scope up to the first that is already suspect. So one source cannot
-/// make a service heavy, nor one service its address. See journal/refusal-scopes.md.
+/// make a service heavy, nor one service its address. See journal/decisions/refusal-scopes.md.
 inline constexpr std::array kScopes = {Scope::kSource, Scope::kService, Scope::kDestination};
 
 struct SketchKey {

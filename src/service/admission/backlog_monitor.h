@@ -17,7 +17,7 @@ enum class OverloadLevel : std::uint8_t { kNone, kRefuseHeavy, kRefuseAll };
 ///
 /// A duty cycle takes all requests that have arrived, so their number is the length of the input
 /// queue. Only a queue that stays long in consecutive windows counts: a stall, a failover or a
-/// handoff releases one burst. See journal/overload-priority.md.
+/// handoff releases one burst. See journal/decisions/overload-priority.md.
 class BacklogMonitor {
  public:
   /// `settings` must outlive the monitor.

@@ -38,7 +38,7 @@ SampledRecord make_sampled_record(const FlowKey<Address>& key, bool is_reversed,
 
 /// Estimates how many of a card's records an address holds, from a sliding sample of the records.
 /// It needs no notice of a deletion, a move or a failover, and costs nothing between its calls. Not
-/// thread-safe. See journal/fair-table-room.md.
+/// thread-safe. See journal/decisions/fair-table-room.md.
 class SourceSample {
  public:
   /// Returns a random connection, owned or replicated. It may find none.

@@ -16,7 +16,7 @@ enum class SynProof : std::uint8_t { kNone, kRetransmission, kCookie };
 
 /// Tells a heavy destination's real clients from a spoofed flood: they answer a challenge with an
 /// RST that returns its cookie, or retransmit their SYN. It also bounds the rate of challenges.
-/// Not thread-safe. See journal/syn-challenges.md.
+/// Not thread-safe. See journal/decisions/syn-challenges.md.
 class SynChallenger {
  public:
   /// `settings` must outlive the object.

@@ -16,7 +16,7 @@ namespace flowring {
 
 /// The packet path of a service card: looks up the requests of a duty cycle together, answers
 /// those of steady records itself, and passes the others to the ShortPath or the
-/// RequestExecutor, in groups. See journal/write-path.md.
+/// RequestExecutor, in groups. See journal/decisions/write-path.md.
 class BatchProcessor {
  public:
   BatchProcessor(const Settings& settings, PartitionStore& store, PeerTable& peers,

@@ -127,7 +127,7 @@ class HeldRequests {
   }
 
  private:
-  /// About 20 us, like a step of background work. See journal/failover-headroom.md.
+  /// About 20 us, like a step of background work. See journal/decisions/failover-headroom.md.
   static constexpr std::size_t kMinStepSize = 128;
 
   boost::unordered_flat_map<std::uint32_t, std::vector<HeldRequest>> groups_;

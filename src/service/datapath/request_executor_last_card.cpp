@@ -17,7 +17,7 @@ bool is_closed(const RecordValue& value) {
 
 /// Gives only the verdicts that still hold if this card dies and the suspected card's copy returns.
 /// That rollback restarts every idle timer, and takes acknowledgement numbers for lower bounds, so
-/// packets may change those. See journal/no-write-without-a-replica.md.
+/// packets may change those. See journal/decisions/no-write-without-a-replica.md.
 template <typename Address>
 [[gnu::noinline]] Verdict RequestExecutor::answer_without_replica(StagedRequest<Address>& staged,
                                                                   TimePoint now) {

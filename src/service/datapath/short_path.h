@@ -36,7 +36,7 @@ template <typename Address>
 
 /// Runs the most frequent requests that the steady path leaves, with the effects that they would
 /// have in the RequestExecutor: first packets, unknown segments, and packets that change their
-/// record. See journal/short-write-path.md.
+/// record. See journal/decisions/short-write-path.md.
 ///
 /// Each method takes an authorized `lookup` that no unkeyed request precedes. It returns a verdict,
 /// which it has counted, or kDeferredReply. It returns nullopt, and changes nothing, if the request

@@ -12,7 +12,7 @@ namespace flowring {
 ///
 /// One rule makes them durable: a partition's logs are part of each of its copies. Changes travel
 /// in the stream of its writes, a backfill or a merge carries the whole logs, and an exporter gets
-/// only what every replica has. See journal/flow-log.md.
+/// only what every replica has. See journal/decisions/flow-log.md.
 class FlowLog final : private ConnectionEvents::Listener {
  public:
   FlowLog(const MemberAgent& agent, PartitionStore& store, PeerTable& peers,

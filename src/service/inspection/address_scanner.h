@@ -11,7 +11,7 @@
 namespace flowring {
 
 /// Finds the records of the readers' addresses. It changes no record. Not thread-safe. See
-/// journal/address-purge.md.
+/// journal/decisions/address-purge.md.
 ///
 /// It reads the next partition of the reader that has the fewest left, for all readers that lack
 /// it. So a request takes one pass, whenever it arrives and however many others there are. It omits

@@ -9,7 +9,7 @@
 namespace flowring {
 
 /// Enforces the policy's `ct count` and `limit rate` over all cards, without delaying a packet.
-/// Not thread-safe. See journal/subscriber-limits.md.
+/// Not thread-safe. See journal/decisions/subscriber-limits.md.
 ///
 /// A packet is first decided as if it exceeded no limit. While find_exceeded_limit() finds one, it
 /// is decided again. If that decision takes effect, commit_packet() follows.

@@ -5,7 +5,7 @@
 #include "service/limits/limit_messages.h"
 
 // A subscriber's debt is the tokens that all cards have admitted beyond a single bucket's, which is
-// a negative LimitDirective::headroom. See journal/subscriber-limits.md.
+// a negative LimitDirective::headroom. See journal/decisions/subscriber-limits.md.
 
 namespace flowring {
 

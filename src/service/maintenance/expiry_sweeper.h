@@ -18,7 +18,7 @@ namespace flowring {
 ///
 /// A pass takes 1 s on a small card, and up to kMaxPassDuration on a large one, where memory
 /// bandwidth counts. Expired records count towards a card's share, so while the sweep finds many,
-/// it takes steps early. See journal/idle-timers.md.
+/// it takes steps early. See journal/decisions/idle-timers.md.
 class ExpirySweeper final : public BackgroundTask {
  public:
   /// A record is deleted up to this long after its timeout, if `max_hold` is at most half of it.

@@ -10,14 +10,14 @@
 namespace flowring {
 
 /// A record gets kExactAgeFlag once it has been idle for its timeout over this divisor, which
-/// bounds how much a failover prolongs it. See journal/idle-timers.md.
+/// bounds how much a failover prolongs it. See journal/decisions/idle-timers.md.
 inline constexpr std::uint32_t kExactAgeDivisor = 8;
 /// The acknowledgement numbers of a TCP connection are replicated once it has been idle this long.
-/// See journal/reset-validation.md.
+/// See journal/decisions/reset-validation.md.
 inline constexpr std::uint32_t kAckReplicationAgeMs = 10'000;
 
 /// Selects the slots that the ExpirySweeper may have to change, by their values alone.
-/// See journal/replication-speed.md.
+/// See journal/decisions/replication-speed.md.
 class SweepFilter {
  public:
   static constexpr std::size_t kMaxSlotCount = 64;

@@ -40,7 +40,7 @@ constexpr bool is_assigned_owner(PartitionRole role) {
 
 /// The members of a Partition that an ordinary write needs, on the owner and on a replica. The
 /// headers of a card are a dense array, so that a write loads one cache line of its partition, from
-/// one of few pages. See journal/short-write-path.md.
+/// one of few pages. See journal/decisions/short-write-path.md.
 struct alignas(kCacheLineSize) PartitionHeader {
   bool has_ordinary_replica() const { return sole_replica != kNoPeer && !is_repairing; }
 

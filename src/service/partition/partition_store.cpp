@@ -14,7 +14,8 @@ std::size_t compute_arena_size() {
 }
 
 /// Huge pages shorten the page walks of each write, but make all 18 MiB of the partitions and the
-/// views resident. That is under 4% of the tables of a large card. See journal/write-path.md.
+/// views resident. That is under 4% of the tables of a large card. See
+/// journal/decisions/write-path.md.
 std::pmr::memory_resource& select_index_memory(const TableContext& context) {
   constexpr std::uint64_t kMinRecordLimit = 8'000'000;
   return context.get_entry_limit() >= kMinRecordLimit ? context.get_memory()

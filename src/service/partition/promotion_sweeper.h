@@ -11,7 +11,7 @@ namespace flowring {
 
 /// Applies rule 9 to the steady records that a repair has given to this card. The steady path does
 /// not check that rule, so until then the BatchProcessor applies it to the record of each packet.
-/// See journal/ready-replicas.md.
+/// See journal/decisions/ready-replicas.md.
 class PromotionSweeper final : public BackgroundTask {
  public:
   explicit PromotionSweeper(PartitionStore& store) : store_(store) {}

@@ -16,7 +16,7 @@ constexpr Duration kCompilationPollInterval = 1ms;
 constexpr int kCompilationNiceIncrement = 15;
 
 /// Makes the service cards of a host compile one after another, because each compilation takes a
-/// core. See journal/policy-reload.md.
+/// core. See journal/decisions/policy-reload.md.
 Duration compute_compilation_delay(CardId card_id, const ClusterState& state) {
   constexpr int kMaxSequenceLength = 48;
   constexpr Duration kCompilationTimePerByte = 100ns;

@@ -13,7 +13,7 @@ namespace flowring {
 /// Deletes the owned records that the active policy denies, and reports when every copy has
 /// acknowledged that. The controller activates no further policy before, so none can revive such a
 /// connection. Also evaluates the records under a slow staged policy, ahead of its activation.
-/// Not thread-safe. See journal/policy-reload.md.
+/// Not thread-safe. See journal/decisions/policy-reload.md.
 ///
 /// A pass covers the partitions whose term began since the last pass under the same policy.
 class PolicySweeper final : public BackgroundTask {

@@ -10,7 +10,7 @@ namespace flowring {
 /// crash during the failover of a cut, a partition's records are on both sides of that cut.
 ///
 /// The link keeps its own messages, so the receiver sees only duplicates, which it skips. One
-/// message with items is in flight at a time. See journal/bug-crash-during-a-cut.md.
+/// message with items is in flight at a time. See journal/bugs/detector/crash-during-a-cut.md.
 class MergeDetour {
  public:
   /// Has the contents of a kSessionFences message, or with a `peer` those of a kStreamData message.

@@ -9,7 +9,7 @@
 namespace flowring {
 namespace {
 
-/// The pacing of small stream messages. See journal/first-packets.md.
+/// The pacing of small stream messages. See journal/decisions/first-packets.md.
 constexpr int kMessagesPerRoundTrip = 4;
 constexpr Duration kMaxMessageInterval = std::chrono::microseconds(100);
 

@@ -6,7 +6,7 @@
 
 namespace flowring {
 
-/// The CPU time that a task gets while it has work. See journal/background-scheduler.md.
+/// The CPU time that a task gets while it has work. See journal/decisions/background-scheduler.md.
 struct CpuShare {
   /// What it gets even while packets queue, relative to the card's time for messages.
   int guaranteed_percent = 0;

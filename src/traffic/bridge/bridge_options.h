@@ -32,19 +32,19 @@ struct BridgeOptions {
   std::size_t thread_count = 1;
   /// If not empty, each thread has one of these CPUs to itself, and never sleeps. That saves the
   /// 50 us between polls, but keeps the CPUs busy, so set it only if they are spare. The figures of
-  /// journal/bridge-speed.md use it.
+  /// journal/decisions/bridge-speed.md use it.
   std::vector<int> cpus;
   /// The limit, for each thread, on frames that await a verdict.
   std::size_t buffer_bytes = 64'000'000;
   /// The most replies a second, for `reject`, to the frames of one queue.
   std::uint64_t reject_rate = 10'000;
   /// Takes a link down while its frames cannot be forwarded. Off because it needs CAP_NET_ADMIN;
-  /// set it if the adjacent routers have another path. See journal/bridge-operation.md.
+  /// set it if the adjacent routers have another path. See journal/decisions/bridge-operation.md.
   bool propagates_link_state = false;
   Steering steering = Steering::kStandalone;
   /// Forwards over ten times as many frames per core. Off because it takes the devices from the
   /// kernel and needs drivers and memory; use it above 250,000 frames/s for each thread. See
-  /// journal/bridge-speed.md.
+  /// journal/decisions/bridge-speed.md.
   bool uses_dpdk = false;
   DpdkOptions dpdk;
   ClassifierOptions classifier;

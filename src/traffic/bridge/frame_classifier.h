@@ -16,7 +16,7 @@ struct ClassifierOptions {
   bool filters_neighbor_discovery = false;
   /// If true, a frame's zone is its first VLAN id other than 0, and not `zone`. Off because a reply
   /// in another VLAN then finds no record; set it if VLANs reuse addresses. See
-  /// journal/bug-priority-tag-crosses-vlan-zones.md.
+  /// journal/bugs/bridge/priority-tag-crosses-vlan-zones.md.
   bool uses_vlan_zones = false;
   std::uint16_t zone = 0;
 };

@@ -53,7 +53,7 @@ struct GeneratorOptions {
   std::uint32_t hot_connection_count = 0;
   double hot_packet_fraction = 0.25;
   /// TCP's numbers advance, as in real traffic. Off by default, so that rates compare with those of
-  /// versions without it; turn it on for absolute figures. See journal/advancing-acks.md.
+  /// versions without it; turn it on for absolute figures. See journal/decisions/advancing-acks.md.
   bool advances_acks = false;
 
   double flood_rate = 0;
@@ -86,7 +86,7 @@ struct GeneratorOptions {
   bool prefers_local_cards = false;
   /// Each worker is an embedded interface card, which saves a copy and two hops: 11 carried 451 M
   /// packets/s. Off so that a run measures the cluster's interface cards; set it to measure an
-  /// application that steers. See journal/embedded-steering.md.
+  /// application that steers. See journal/decisions/embedded-steering.md.
   bool is_embedded = false;
 
   /// Of the packets from subscribers and public servers. The others have the opposite path.
@@ -98,7 +98,7 @@ struct GeneratorOptions {
   std::uint32_t history_sample_period = 1;
 
   /// A worker that steers polls after each burst, so a burst must fill messages to all service
-  /// cards. See journal/embedded-steering.md.
+  /// cards. See journal/decisions/embedded-steering.md.
   std::uint32_t get_max_burst_size() const { return burst_size.value_or(is_embedded ? 2048 : 512); }
   /// Returns the flood of the warm-up, and of a measurement without stages.
   FloodStage get_default_flood() const {

@@ -13,7 +13,7 @@ namespace flowring {
 ///
 /// A service card whose queue stays long for 200 ms refuses the addresses with many unanswered
 /// connections. So the replay pauses after each interval in which most packets opened connections,
-/// and after every interval once it has been refused. See journal/capture-replay.md.
+/// and after every interval once it has been refused. See journal/decisions/capture-replay.md.
 class OverloadThrottle {
  public:
   /// An active interval and the wait for its last verdict take about kMaxBusyDuration at most.

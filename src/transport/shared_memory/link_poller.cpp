@@ -5,7 +5,7 @@
 namespace flowring {
 namespace {
 
-/// Bounds the cost of a cycle without input. See journal/doorbells.md.
+/// Bounds the cost of a cycle without input. See journal/decisions/doorbells.md.
 constexpr std::size_t kMaxPolledLinkCount = 96;
 
 }  // namespace

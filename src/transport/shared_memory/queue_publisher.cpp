@@ -15,7 +15,7 @@ namespace {
 constexpr std::size_t kFirstLineSize = kQueueLineSize - sizeof(QueueEntryHeader);
 
 /// Overwriting a line that another core complex has read costs five times a streaming store, but a
-/// streamed line is read from memory. See journal/interface-and-client-speed.md.
+/// streamed line is read from memory. See journal/decisions/interface-and-client-speed.md.
 constexpr std::size_t kMaxCollectedSize = 248;
 
 /// Returns how many leading bytes of a message are collected. The others are streamed.

@@ -64,7 +64,8 @@ ParsedFrame parse_frame(ByteSpan datagram) {
   return frame;
 }
 
-// With VPCLMULQDQ, intel-ipsec-mb is three times as fast as OpenSSL 3.0 (journal/udp-link.md).
+// With VPCLMULQDQ, intel-ipsec-mb is three times as fast as OpenSSL 3.0
+// (journal/decisions/udp-link.md).
 FrameCipher::FrameCipher(const AccessKey& key, const FrameHeader& header)
     : key_schedule_(new gcm_key_data, destroy_key_schedule), encrypts_body_(key.encrypts_links) {
   const std::array<std::uint64_t, 3> context{header.sender, header.receiver, header.sender_epoch};

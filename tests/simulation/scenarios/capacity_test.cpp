@@ -1,4 +1,4 @@
-// Record limits that an operator or the hosts' memory changes. See journal/capacity.md.
+// Record limits that an operator or the hosts' memory changes. See journal/decisions/capacity.md.
 
 #include "cluster/capacity.h"
 

@@ -1,5 +1,6 @@
 // Every process of one host competes for its CPU. See
-// journal/bug-cpu-contention-collapses-the-rate.md and journal/bug-starved-cards-are-suspected.md.
+// journal/bugs/detector/cpu-contention-collapses-the-rate.md and
+// journal/bugs/detector/starved-cards-are-suspected.md.
 
 #include "simulation/scenarios/loaded_scenario.h"
 #include "support/known_issue.h"
@@ -55,7 +56,7 @@ TEST_F(CpuContentionTest, cards_that_wait_long_for_a_cpu_are_not_suspected) {
   EXPECT_TRUE(has_no_suspicion);
 }
 
-// See journal/bug-several-processes-per-cpu.md.
+// See journal/bugs/detector/several-processes-per-cpu.md.
 TEST_F(CpuContentionTest, cards_that_get_a_fifth_of_a_cpu_are_not_suspected) {
   const bool has_no_suspicion = holds_for_seeds(4, [&] {
     for (Process* member : start_load(LoadedCluster::make_config(3), 0.01).list_live_members()) {
@@ -103,7 +104,7 @@ TEST_F(CpuContentionTest, extended_lease_of_an_isolated_card_fails_no_saved_pack
   EXPECT_THAT(get_suspected_ids(), testing::ElementsAre(2));
 }
 
-// See journal/bug-flood-on-congested-links-and-busy-cpus.md.
+// See journal/bugs/admission/flood-on-congested-links-and-busy-cpus.md.
 TEST_F(CpuContentionTest, flood_on_congested_links_and_busy_cpus_fails_no_saved_packet) {
   const bool has_no_failure = holds_for_seeds(6, [&] {
     ClusterConfig config = LoadedCluster::make_config(3);

@@ -1,5 +1,5 @@
 // Delays at about 70% of the peak rate, or 60% for the removals on loaded links. See
-// journal/joining-card-speed.md and journal/failover-at-peak.md.
+// journal/decisions/joining-card-speed.md and journal/decisions/failover-at-peak.md.
 
 #include "simulation/scenarios/loaded_scenario.h"
 #include "support/known_issue.h"
@@ -53,7 +53,7 @@ class DelayIssueTest : public LoadedScenario {
   bool is_removed_ = false;
 };
 
-// See journal/steering-speed.md.
+// See journal/decisions/steering-speed.md.
 TEST_F(DelayIssueTest, loaded_links_delay_saved_packets_by_at_most_25_ms_without_an_event) {
   const bool is_within_limit = holds_for_seeds(12, [&] {
     ClusterConfig config = LoadedCluster::make_config(6);

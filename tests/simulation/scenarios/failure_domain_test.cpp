@@ -1,4 +1,4 @@
-// The loss of a rack or site under load. See journal/failure-domains.md.
+// The loss of a rack or site under load. See journal/decisions/failure-domains.md.
 
 #include "controller/placement/assignment_summary.h"
 #include "simulation/runtime/uneven_cut.h"
@@ -113,7 +113,7 @@ class DomainScenario : public LoadedScenario {
 
 using LargeDomainTest = DomainScenario;
 
-// See journal/bug-cut-off-leader-suspects-two-healthy-cards.md.
+// See journal/bugs/detector/cut-off-leader-suspects-two-healthy-cards.md.
 TEST_F(LargeDomainTest, leader_that_cannot_send_suspects_no_card_of_a_domain_with_both_copies) {
   for (const Duration length : {250ms, 400ms, 600ms}) {
     Cluster& cluster = start_cluster({"large_domain", 2, 3, 6, 1});

@@ -1,4 +1,4 @@
-// See journal/bug-flood-delays-writes-of-saved-connections.md.
+// See journal/bugs/admission/flood-delays-writes-of-saved-connections.md.
 
 #include "simulation/scenarios/loaded_scenario.h"
 

@@ -78,7 +78,7 @@ TEST_F(PathFaultTest, cut_under_light_traffic_fails_no_saved_packet) {
   EXPECT_TRUE(has_no_failure);
 }
 
-/// See journal/bug-cut-that-spares-the-leader.md.
+/// See journal/bugs/detector/cut-that-spares-the-leader.md.
 class SparedLeaderTest : public PathFaultTest {
  protected:
   /// Under light traffic, cuts the host of card 3 from all others but the leader's, for 3 s.
@@ -168,7 +168,7 @@ TEST_F(StalledCutTest, pause_during_the_failover_of_a_cut_causes_no_lasting_outa
   }));
 }
 
-// See journal/bug-crash-during-a-cut.md.
+// See journal/bugs/detector/crash-during-a-cut.md.
 TEST_F(StalledCutTest, crash_during_the_failover_of_a_cut_causes_no_lasting_outage) {
   const bool has_no_failure = holds_for_seeds(8, [&] {
     start_failover_of_cut(300).crash_process(/*is_observed=*/true);
@@ -185,7 +185,7 @@ TEST_F(StalledCutTest, merge_across_a_cut_ends_within_a_second) {
 }
 
 /// Card 3 is on the host of the only interface card, and card 1 on the leader's.
-/// See journal/bug-cut-from-the-only-interface-host.md.
+/// See journal/bugs/detector/cut-from-the-only-interface-host.md.
 using SoleInterfaceHostTest = PathFaultTest;
 
 TEST_F(SoleInterfaceHostTest, cut_from_an_embedded_client_fails_no_saved_packet) {
@@ -210,7 +210,7 @@ TEST_F(SoleInterfaceHostTest, cut_from_the_leader_fails_no_saved_packet) {
   EXPECT_KNOWN_ISSUE(EXPECT_EQ(report.failed_saved_packet_count, 0));
 }
 
-// See journal/bug-card-add-over-a-narrow-path.md.
+// See journal/bugs/placement/card-add-over-a-narrow-path.md.
 TEST_F(PathFaultTest, addition_behind_a_narrow_path_fails_over_no_card) {
   ClusterConfig config = make_config(3, 2, 1);
   config.cpu_costs.record_scale = LoadedCluster::kScale;
@@ -281,7 +281,7 @@ TEST_P(NarrowPathTest, failover_ends_the_delays_and_refusals_while_the_path_stay
 
 using TwoHostPathTest = NarrowPathTest;
 
-// See journal/bug-narrow-path-is-not-failed-over.md.
+// See journal/bugs/detector/narrow-path-is-not-failed-over.md.
 TEST_P(TwoHostPathTest, narrow_path_between_the_only_service_hosts_fails_no_saved_packet) {
   const bool has_no_failure = holds_for_seeds(8, [&] {
     start_three_hosts().run_command(RemoveCardsCommand{{3, 6}, ""});

@@ -1,5 +1,6 @@
-// Past and open issues of the failover for slowness. See journal/bug-healthy-card-is-failed-over.md
-// and journal/bug-slow-host-fails-other-hosts-packets.md.
+// Past and open issues of the failover for slowness. See
+// journal/bugs/detector/healthy-card-is-failed-over.md and
+// journal/bugs/detector/slow-host-fails-other-hosts-packets.md.
 
 #include "simulation/scenarios/loaded_scenario.h"
 #include "support/known_issue.h"

@@ -1,5 +1,5 @@
 // A cut of one host that starts and ends at a different time for each other host.
-// See journal/bug-uneven-cut-fails-over-healthy-hosts.md.
+// See journal/bugs/detector/uneven-cut-fails-over-healthy-hosts.md.
 
 #include "simulation/runtime/uneven_cut.h"
 
@@ -126,7 +126,7 @@ TEST_F(HostCrashTest, packets_that_wait_for_two_crashed_hosts_fail_over_no_other
   }
 }
 
-// See journal/bug-survivor-of-a-failover-is-suspected.md.
+// See journal/bugs/detector/survivor-of-a-failover-is-suspected.md.
 TEST_F(HostCrashTest, survivor_that_is_slow_to_apply_the_failover_is_not_suspected) {
   for (const std::uint32_t host_count : {3, 3, 6, 6}) {
     Cluster& cluster = start_cluster(host_count, 1, 2000);

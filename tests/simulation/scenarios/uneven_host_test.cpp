@@ -109,7 +109,7 @@ TEST_F(UnevenHostTest, stalls_of_a_successor_do_not_bring_a_capped_host_back) {
   }
 }
 
-// See journal/bug-slow-host-fails-other-hosts-packets.md.
+// See journal/bugs/detector/slow-host-fails-other-hosts-packets.md.
 TEST_F(UnevenHostTest, stalls_during_the_failover_of_a_capped_host_fail_no_saved_packet) {
   const bool has_no_failure = holds_for_seeds(6, [&] {
     Cluster& cluster = start_load(make_config(), 0.5);

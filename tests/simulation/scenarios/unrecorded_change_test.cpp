@@ -1,4 +1,4 @@
-// A change that timed out can act later. See journal/limits-after-two-failures.md.
+// A change that timed out can act later. See journal/decisions/limits-after-two-failures.md.
 
 #include "simulation/scenarios/scenario.h"
 

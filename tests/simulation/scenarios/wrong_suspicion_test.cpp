@@ -1,4 +1,5 @@
-// Stalls and congestion that are no failures. See journal/failure-detection.md for the ablations.
+// Stalls and congestion that are no failures. See journal/decisions/failure-detection.md for the
+// ablations.
 
 #include "simulation/scenarios/loaded_scenario.h"
 

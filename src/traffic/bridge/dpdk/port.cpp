@@ -96,7 +96,8 @@ Port::Port(const std::string& specification)
     source_devices_ = open_source_devices(driver_arguments_);
   }
   // In zero-copy mode, the kernel discards each buffer that crosses into a page without a
-  // contiguous DMA address, until the queue has none left. See journal/bridge-platform-limits.md.
+  // contiguous DMA address, until the queue has none left. See
+  // journal/decisions/bridge-platform-limits.md.
   if (uses_af_xdp()) {
     driver_arguments_ += ",force_copy=1";
   }

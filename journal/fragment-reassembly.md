@@ -1,86 +1,0 @@
-# Fragments: reassemble the headers at one owner
-
-"A remaining limit" is corrected by [a later entry](bug-fragment-timeout-runs-during-a-failure.md).
-
-## Problem
-
-The first fragment was decided alone, and its verdict travelled to the others through replicated [fragment records](fragments.md).
-So a verdict existed before its datagram did, and had to be found, deleted and told from the next datagram's. That took nonces, remembered
-datagrams, five admission limits and a client of 1,000 lines, and caused 20 of the journal's bugs. These were still open:
-
-- A corrupt datagram that was late or spread over clients created or closed a record.
-- Firewalls in series lost fragments if one of them was parallel.
-- `replay` dropped an early fragment behind thousands of orphans.
-- Under cuts and moves, one fragment of an accepted datagram with a reused identifier was dropped. Its cause was never found.
-- The gapless prefix of an incomplete or overlapping datagram passed, unlike in Linux.
-
-## Rule
-
-No fragment gets a verdict, and no record changes, before its datagram is complete. [protocol.md](../docs/protocol.md#fragments) has the steps.
-One class, `FragmentSet`, applies Linux's rules in the client, at the owner and in `replay`.
-
-| Option | Result |
-|---|---|
-| Reassembly only in the client | Exact, but loses every datagram that is spread over clients |
-| Every fragment goes to the owner | Not built: n + 2 requests for the usual datagram, and its connection's next packet overtakes it |
-| The owner sends the tuple to the connection's owner | Not built: service cards would need the interface card's whole failover logic |
-| After 2 ms a datagram is left to the owner | Not built: on a link below 6 Mbit/s every datagram would lose its position in its connection |
-| **As that, but a client that gets the rest decides the datagram, and withdraws its requests** | Chosen. No verdict at a single client depends on timing |
-
-The owner's state is only unanswered requests, so a failover rebuilds it. The results are logged, because a fragment whose reply is lost is sent again alone.
-
-## Details that needed a decision
-
-- **A request has 32 bits of `sequence`, and a fragment needs 28 bytes.** Several requests for each fragment would have to be matched after re-sends, and a
-  new column would cost every message a test. An IPv6 request already carries 24 bytes that its id does not. So a fragment request has the layout of an IPv6 request, with
-  its fields in those bytes, and an id made from 112 bits of SHA-256 of the datagram's key. Interface cards treat it like any packet. It claims to be ICMP, because the
-  hasher already has a branch for that.
-- **A second first fragment takes no verdict at the owner.** The owner does not see ports. Comparing a short digest of them would let a sender find two headers that collide.
-- **A split TCP header is joined only in a client.** A reply has 8 bits, and the flags and the acknowledgement number need 40. Parallel Linux firewalls lose such a datagram too.
-- **A re-sent orphan gets `timeout`.** Its first attempt may have completed a datagram whose other fragments were accepted.
-- **A first fragment with another transport header no longer starts a new datagram.** Linux ignores it, and one open datagram for each key is simpler.
-- **`replay` submits a complete datagram as one packet.** Its scheduler lost all code for fragments, and can retry a refused datagram of any protocol.
-- **The bridge orders a fragment only once its datagram is complete.** A first fragment in its flow's queue would otherwise stall that flow for 500 ms whenever the last is lost.
-- **An IPv4 fragment with excess bytes is shortened, as in Linux, but not within its first 24 bytes.** The frame is forwarded unchanged, and a receiver that keeps the bytes would see other TCP flags.
-
-## What cannot be fixed
-
-*First, last, next first* with one identifier are the same packets whether that last fragment belongs to the older datagram or to the next. In the first case the datagram is complete and
-must be decided, so it is in the second too. Waiting for a further fragment would delay every datagram and still not tell which last fragment is whose. A checksum only shows that the
-mixture is wrong, and it then is `invalid`. Linux [does the same](bug-fragments-are-not-reassembled.md), and so does the receiver. The bound is that the mixture has the verdict of its own first fragment,
-and that no first fragment takes another's: `reordered_fragment_joins_an_incomplete_older_datagram_as_in_linux`, `fragment_of_a_later_datagram_makes_an_incomplete_one_invalid`.
-
-## Evidence
-
-Random sequences of reordered, repeated, overlapping, empty, oversized and lost fragments, IPv4 and IPv6, UDP and TCP, went through `replay` and through a Linux 7.3 router.
-Of the first 12,000 datagrams, 14 differed: Linux keeps the length that an empty IPv6 fragment states, even if that is the datagram's first to arrive and is dropped. Flowring now does too, and none of 24,000 differs.
-
-Half of the simulator's seeds send about 500 datagrams each. Each of the mutations `fragment_*` fails a seed or a scenario.
-
-## Cost
-
-Instructions under callgrind, before and after this change alone. The machine was shared, which does not affect these counts.
-
-| | Before | After |
-|---|---|---|
-| Parsing an unfragmented UDP packet | 160 | 159 |
-| `service_card_benchmark --connections 20000 --packet-rate 1000000 --duration 1 --partitions 256`, whole run | 1,322 M | 1,314 M |
-| The client's tracker, for a datagram of two adjacent fragments | 4,580 | 2,350 |
-
-A spread datagram of n fragments takes n + 2 requests and n replicated results. A slow one at a single client takes n + 1 requests and no write.
-
-## Wrong guesses
-
-- The simulator first reported duplicate records. Its check names a record by its zone, and the new workload had used one zone for several tuples.
-- *A withdrawal needs no write.* Two of the first 10,500 seeds disagreed. A client had left an isolated interface card and withdrawn its fragments. The partition then moved, and that card sent its old
-  attempts to the new owner, which lacked the fence, because fences travel ahead of writes. They spoiled the next datagram. A re-sent request now writes a tombstone, and its reply waits for the replica.
-- *The fragment timeout bounds a request's life.* It restarts at each owner. After three moves, a first fragment with its verdict was still held when its interface card had timed it out, and gave that verdict to the
-  next datagram (one seed). A datagram now takes no fragment once one of its requests may be `max_hold_ms` old. That age is only an upper bound: answering `timeout`
-  failed 1 of 14,000 seeds, in which a request of 3 ms counted as 291 ms old. So the owner redirects such requests, and the interface card sends the live ones again.
-- *A held fragment delays only itself.* A closing interface card waited `suspicion_timeout_ms` for one, while it rejected the other fragments and all other packets (one seed, 59 ms). It now ignores fragment requests.
-
-## A remaining limit
-
-The fragments at the owner cannot tell a lost fragment from one that waits for a failover. `up` chooses at least 500 ms and three suspicion timeouts, which covers a failed card.
-With exactly three, 1 of 3,000 seeds lost a spread datagram: a one-way cut of a single link took 4.6 suspicion timeouts to resolve. That needs a `suspicion_timeout_ms` above 100. From 250 on,
-`max_hold_ms` is four suspicion timeouts, so such a cut fails unfragmented packets too. The simulator excuses it only with the short timeout, and after such a cut.
