@@ -106,7 +106,8 @@ void ExpressionEvaluator::load_sets(const TableDeclaration& table) {
     NamedSet& set = sets_[entry.first];
     set.declaration = &declaration;
     set.errors = declaration.errors;
-    if (set.errors.empty() && table.dynamic_set_names.contains(entry.first)) {
+    if (set.errors.empty() &&
+        (table.dynamic_set_names.contains(entry.first) || !declaration.element_limits.empty())) {
       set.errors.push_back(
           make_message(declaration.name, "unsupported lookup in a set that a rule changes"));
     }

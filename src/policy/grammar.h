@@ -283,8 +283,18 @@ struct SetType
                                      list<Require<Name<&Builder::add_type>>, Punctuation<'.'>>>>,
           seq<Keyword<"typeof">,
               Apply<&Builder::assign_set_types, Require<SelectorName>, FurtherSelectors>>> {};
+/// How nft lists the elements that a rule's `ct count` or `limit rate` has added.
+struct ListedTimeout : seq<sor<Keyword<"timeout">, Keyword<"expires">>, Skip, NumericLiteral> {};
+struct ElementLimit : seq<sor<Keyword<"ct">, Keyword<"limit">>,
+                          plus<not_at<ListedTimeout>, Skip, plus<sor<alnum, one<'/'>>>>> {};
+struct LimitedElement
+    : seq<Skip, sor<Ipv6Literal, NumericLiteral>, Apply<&Builder::add_element_limit, ElementLimit>,
+          star<ListedTimeout>, SkipLines> {};
+struct LimitedElements : seq<Keyword<"elements">, Punctuation<'='>, Punctuation<'{'>, SkipLines,
+                             list_tail<LimitedElement, SetComma>, one<'}'>> {};
 struct SetStatement
-    : sor<seq<SetType, opt<Punctuation<':'>, Require<MappedType>>>,
+    : sor<seq<at<LimitedElements>, LimitedElements>,
+          seq<SetType, opt<Punctuation<':'>, Require<MappedType>>>,
           seq<Keyword<"flags">, list<Require<SetFlag>, Punctuation<','>>>,
           Apply<&Builder::declare_elements, Keyword<"elements">, Require<Punctuation<'='>>,
                 Require<Operand>>,

@@ -81,6 +81,7 @@ struct StatementDeclaration {
   Token set_name = {};
   const Selector* key = nullptr;
   const Expression* key_mask = nullptr;
+  std::string_view limit_text = {};
 
   bool is_log() const { return keyword.text == "log"; }
 };
@@ -131,6 +132,8 @@ struct SetDeclaration {
   /// Of the elements that have no timeout of their own.
   std::optional<std::chrono::seconds> default_timeout;
   std::vector<const Expression*> element_lists;
+  /// The distinct limits of listed elements. Those elements are the kernel's state, and not kept.
+  std::map<std::string_view, Token> element_limits;
   /// The statements that added elements, including those that were flushed since.
   std::vector<Token> element_statements;
   /// Of the statements that could not be parsed. They count only if a rule uses the set.

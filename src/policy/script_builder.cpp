@@ -290,6 +290,7 @@ void ScriptBuilder::select_set(const Token& name) {
 void ScriptBuilder::flush_set(const Token& name) {
   select_set(name);
   set_->element_lists.clear();
+  set_->element_limits.clear();
 }
 
 void ScriptBuilder::assign_set_types(const Token& token) {
@@ -319,6 +320,10 @@ void ScriptBuilder::add_elements(const Token& statement) {
   set_->element_lists.push_back(pop_expression());
   set_->element_statements.push_back(statement);
   set_->is_evaluated_on_use = std::exchange(has_timed_element_, false) || set_->is_evaluated_on_use;
+}
+
+void ScriptBuilder::add_element_limit(const Token& limit) {
+  set_->element_limits.try_emplace(limit.text, limit);
 }
 
 void ScriptBuilder::declare_elements(const Token& statement) {
@@ -479,8 +484,9 @@ void ScriptBuilder::add_limit_key(const Token& token) {
   add_match(token);
 }
 
-void ScriptBuilder::assign_limit_key(const Token& /*token*/) {
+void ScriptBuilder::assign_limit_key(const Token& limit) {
   StatementDeclaration& statement = get_statement();
+  statement.limit_text = limit.text;
   statement.set_name = updated_set_name_;
   statement.key = rule_.matches.back().selectors[0];
   statement.key_mask = stack_.empty() ? nullptr : pop_expression();

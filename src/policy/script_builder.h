@@ -37,6 +37,7 @@ class ScriptBuilder {
   void reduce_range(const Token& suffix);
   void reduce_flag_list(const Token& suffix);
   void reduce_timed_element(const Token& suffix);
+  void add_element_limit(const Token& limit);
   void begin_anonymous_set(const Token& token);
   void reduce_anonymous_set(const Token& token);
 

@@ -80,6 +80,12 @@ const SetDeclaration& get_limit_set(const StatementDeclaration& statement,
   if (!set.element_lists.empty()) {
     throw_error(statement.set_name, "unsupported limit in a set that has elements");
   }
+  for (const auto& [text, limit] : set.element_limits) {
+    if (text != statement.limit_text) {
+      throw_error(limit, fmt::format("unsupported: an element's limit differs from the rule's '{}'",
+                                     statement.limit_text));
+    }
+  }
   if (set.has_timeouts && statement.keyword.text != "limit") {
     throw_error(statement.set_name, "Linux permits no 'ct count' in a set with timeouts");
   }

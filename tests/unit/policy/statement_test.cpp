@@ -159,6 +159,35 @@ TEST(StatementTest, unsupported_limit_names_its_line_and_construct) {
   }
 }
 
+std::string make_listed_limit_text(std::string_view elements, std::string_view rule) {
+  return make_limit_text(rule) +
+         fmt::format("add set inet t s {{ type ipv4_addr; elements = {{ {} }}\n}}\n", elements);
+}
+
+TEST(StatementTest, listed_elements_with_the_limit_of_their_rule_load) {
+  for (const std::string limit : {"ct count over 20", "limit rate over 9/second burst 3 packets"}) {
+    const auto policy = compile_policy(make_listed_limit_text(
+        fmt::format("10.0.0.1 {0} , 10.0.0.2 {0} timeout 1m expires 59s996ms,\n\t10.0.0.3 {0}",
+                    limit),
+        fmt::format("add @s {{ ip saddr {} }} drop", limit)));
+    EXPECT_EQ(policy->get_limits().size(), 1) << limit;
+  }
+}
+
+// In Linux, each of these elements would be decided differently from the other addresses.
+TEST(StatementTest, element_with_a_limit_of_its_own_is_an_error) {
+  constexpr std::string_view kRule = "add @s { ip saddr ct count over 20 } drop";
+  EXPECT_THAT(get_compilation_error(make_listed_limit_text(
+                  "10.0.0.1 ct count over 20, 10.0.0.2 ct count over 200", kRule)),
+              testing::HasSubstr("an element's limit differs"));
+  EXPECT_THAT(
+      get_compilation_error(make_listed_limit_text("10.0.0.1 ct count over 20, 10.0.0.2", kRule)),
+      testing::HasSubstr("unsupported in a set"));
+  EXPECT_THAT(get_compilation_error(
+                  make_listed_limit_text("10.0.0.1 ct count over 20", "ip saddr @s drop")),
+              testing::HasSubstr("unsupported lookup"));
+}
+
 TEST(StatementTest, limit_that_established_packets_reach_is_an_error) {
   const auto get_error = [](std::string_view first_rule, std::string_view called_rule) {
     return get_compilation_error(
