@@ -116,8 +116,7 @@ std::string format_capacity(const json& status) {
 }
 
 void print_status(const json& status) {
-  // During an upgrade, the controller can be of release 0.1.0.
-  if (status.contains("health")) print_health(status.at("health"));
+  print_health(status.at("health"));
   const int total_count = status.value("rebalance_partition_count", 0);
   const int uncounted_count = status.value("uncounted_partition_count", 0);
   fmt::print(

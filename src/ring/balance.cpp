@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <map>
 
-#include "base/check.h"
 #include "ring/card_set.h"
 
 namespace flowring {
@@ -51,25 +50,6 @@ double measure_failover_imbalance(std::span<const RingCard> up_cards, const Plac
     imbalance = std::max(imbalance, (owned_shares[replica] + share) / new_fair_share - 1);
   }
   return imbalance;
-}
-
-Movement measure_movement(const Placement& before, const Placement& after) {
-  FLOWRING_CHECK(before.partitions.size() == after.partitions.size());
-  const double partition_fraction = 1.0 / static_cast<double>(before.partitions.size());
-  Movement movement;
-  for (PartitionId partition = 0; partition < before.partitions.size(); ++partition) {
-    const PartitionPlacement& previous = before.partitions[partition];
-    const PartitionPlacement& current = after.partitions[partition];
-    if (current.owner != previous.owner) {
-      movement.owner_fraction += partition_fraction;
-    }
-    for (const CardId holder : {current.owner, current.replica}) {
-      if (holder != kNoCard && holder != previous.owner && holder != previous.replica) {
-        movement.copied_fraction += partition_fraction;
-      }
-    }
-  }
-  return movement;
 }
 
 }  // namespace flowring

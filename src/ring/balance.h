@@ -19,15 +19,4 @@ Imbalance measure_imbalance(std::span<const RingCard> up_cards, const Placement&
 /// Returns the highest Imbalance::owned just after the replicas of any one card are promoted.
 double measure_failover_imbalance(std::span<const RingCard> up_cards, const Placement& placement);
 
-/// Both are fractions of the partition count.
-struct Movement {
-  /// Partitions whose owner changes.
-  double owner_fraction = 0;
-  /// Copies created on a card that had no copy of the partition.
-  double copied_fraction = 0;
-};
-
-/// Compares two placements of the same partition count.
-Movement measure_movement(const Placement& before, const Placement& after);
-
 }  // namespace flowring

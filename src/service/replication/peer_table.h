@@ -21,8 +21,6 @@ class PeerTable {
   PeerTable(MessageSink& sink, MemberAgent& agent);
 
   ServicePeer& get_peer(PeerIndex index) const { return *peers_[index]; }
-  /// Accepts kNoPeer.
-  void prefetch_peer(PeerIndex index) const { prefetch_object(peers_[index].get()); }
   ServicePeer* find_peer(NodeId node_id) const;
   ServicePeer& find_or_add_peer(NodeId node_id);
   /// Removes the peers that are no longer members.

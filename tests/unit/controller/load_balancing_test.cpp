@@ -6,6 +6,7 @@
 #include "controller/admin/hot_connections.h"
 #include "controller/placement/load_monitor.h"
 #include "ring/balance.h"
+#include "support/placement_movement.h"
 #include "unit/controller/cluster_fixture.h"
 
 namespace flowring {

@@ -13,6 +13,7 @@
 
 #include "ring/balance.h"
 #include "ring/planner.h"
+#include "support/placement_movement.h"
 
 namespace flowring {
 
