@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Runs clang-format, clang-tidy, flake8, mypy and shellcheck. Changes no file.
+# Runs clang-format, clang-tidy, flake8, mypy, shellcheck and check_links.py. Changes no file.
 # Usage: lint.sh [FILE_OR_DIRECTORY...]    The default is the repository without journal/.
 set -euo pipefail
 paths=()
@@ -39,6 +39,7 @@ run_linter flake8 /usr/bin/python3 -m flake8 < <(list_files -name '*.py')
 run_linter mypy /usr/bin/python3 -m mypy < <(list_files -name '*.py' ! -path "$(pwd -P)/tests/*")
 run_linter shellcheck shellcheck --external-sources --source-path=SCRIPTDIR \
   < <(list_files -name '*.sh' -o -path '*/.ci/run')
+scripts/check_links.py || failed_linters+=(links)
 run_linter clang-tidy --max-args=1 --max-procs="$(get_job_count)" \
   clang-tidy -p build/release --quiet < <(list_files -name '*.cpp' |
     grep -Fxf <(sed -nE 's/^ *"file": "(.*)",?$/\1/p' build/release/compile_commands.json 2>/dev/null))

@@ -1,7 +1,7 @@
 # A smaller failure detector
 
-Supersedes the rules of [slow-parts.md](slow-parts.md), and the CPU rules of [bug-cpu-wait-counts-as-slowness.md](../bugs/detector/cpu-wait-counts-as-slowness.md) and
-[bug-starved-cards-are-suspected.md](../bugs/detector/starved-cards-are-suspected.md). [detector-ablation.md](detector-ablation.md) has what each old exception prevented.
+Supersedes the rules of [slow-parts.md](slow-parts.md), and the CPU rules of [cpu-wait-counts-as-slowness.md](../bugs/detector/cpu-wait-counts-as-slowness.md) and
+[starved-cards-are-suspected.md](../bugs/detector/starved-cards-are-suspected.md). [detector-ablation.md](detector-ablation.md) has what each old exception prevented.
 
 ## Problem
 

@@ -1,6 +1,6 @@
-Its rule is superseded by [one start rule for all three members](etcd-symmetric-start.md). Its arguments against other options still hold.
-
 # The first etcd quorum includes the newest log
+
+Superseded by [One start rule for all three etcd members](etcd-symmetric-start.md). Its arguments against other options still hold.
 
 ## Problem
 

@@ -27,7 +27,7 @@ Planning a new ring takes up to 25 ms longer. Later additions and removals do no
 
 ## Survivors without spare time
 
-Both simulated cases of [bug-failover-exceeds-delay-limit.md](../bugs/detector/failover-exceeds-delay-limit.md) remain.
+Both simulated cases of [failover-exceeds-delay-limit.md](../bugs/detector/failover-exceeds-delay-limit.md) remain.
 
 - **One of four cards pauses.** The survivors are at 93%, and the repair's guaranteed shares take the rest. The failover's own 42 ms therefore never drain, and grow to 62 ms in a second. Less copying would miss the 2 s for two copies, which this case already does.
 - **A slow card of twelve at 75%.** Until its failover, it fills the clients' windows, and the cluster falls 290 ms behind. The survivors then carry 93% of the old peak, evenly and without background work, so that takes 1.6 s to drain. Only an earlier failover shortens it.

@@ -1,6 +1,6 @@
 # Failure detection and controller takeover
 
-The rule for a cut that ends unevenly is in [bug-uneven-cut-fails-over-healthy-hosts.md](../bugs/detector/uneven-cut-fails-over-healthy-hosts.md), which supersedes the delay after an isolation and the probing on demand.
+Superseded in part by [A brief, uneven cut of one host failed over the healthy ones](../bugs/detector/uneven-cut-fails-over-healthy-hosts.md), whose rule for a cut that ends unevenly replaces the delay after an isolation and the probing on demand.
 
 ## Problem
 

@@ -1,6 +1,6 @@
 # Fair admission near the unconfirmed quota
 
-A destination is now judged by [port first](refusal-scopes.md), and its real TCP clients [can pass](syn-challenges.md).
+Superseded in part by [Refusing the source before the destination](refusal-scopes.md): a destination is now judged by port first, and its real TCP clients [can pass](syn-challenges.md).
 
 ## Problem
 

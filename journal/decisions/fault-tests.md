@@ -147,5 +147,5 @@ refused 65 packets, and five records stayed established after their FIN or RST. 
 At 96a32ee, on a guest with much steal time, five other tests failed, and each passed when run again. Three had timeouts behind delays of 1 to 6 s, and one found a card empty after a needless slow-card failover.
 **The fifth is not explained.** In `test_tcp_has_the_kernel_verdicts_across_an_owner_change[move_every_record]`, packet 5 of one IPv6 flow got `drop invalid` in the run with a rolling restart, and `accept established`
 in the undisturbed one. Expiry was off, and no card was suspected. A packet that a client sent again after a stall, and that acted twice, could explain it; that was not shown. The assertion's message truncates the flow.
-Pauses of an interface card later gave the same kind of difference, and no longer do: see [bug-resent-packet-acts-twice.md](../bugs/resends/resent-packet-acts-twice.md).
-[bug-starved-cards-are-suspected.md](../bugs/detector/starved-cards-are-suspected.md) has the other symptoms.
+Pauses of an interface card later gave the same kind of difference, and no longer do: see [resent-packet-acts-twice.md](../bugs/resends/resent-packet-acts-twice.md).
+[starved-cards-are-suspected.md](../bugs/detector/starved-cards-are-suspected.md) has the other symptoms.

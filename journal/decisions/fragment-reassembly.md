@@ -1,5 +1,7 @@
 # Fragments: reassemble the headers at one owner
 
+Superseded in part by [An incomplete datagram waits as long as any packet](one-timeout-for-fragments.md), which removes `fragment_timeout_ms`.
+
 "A remaining limit" is corrected by [a later entry](../bugs/fragments/fragment-timeout-runs-during-a-failure.md).
 
 ## Problem

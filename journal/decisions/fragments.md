@@ -1,6 +1,6 @@
-Superseded by [fragment reassembly](fragment-reassembly.md): no fragment is decided before its datagram is complete, and there are no fragment records.
-
 # Fragments and reused identifiers
+
+Superseded by [fragment reassembly](fragment-reassembly.md): no fragment is decided before its datagram is complete, and there are no fragment records.
 
 ## Problem
 

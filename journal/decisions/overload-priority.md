@@ -1,6 +1,6 @@
 # Priority under CPU overload
 
-The delays of 75 and 100 ms are superseded by [closed-loop-refusals.md](closed-loop-refusals.md).
+Superseded in part by [A closed loop was refused as an overload](closed-loop-refusals.md), which replaces the delays of 75 and 100 ms.
 
 ## Problem
 

@@ -1,6 +1,6 @@
 # Replicas that are ready to serve
 
-Packets no longer wait for the sweep to take the steady path: see [failover-at-peak.md](failover-at-peak.md).
+Superseded in part by [Failovers at 70% of the peak](failover-at-peak.md): packets no longer wait for the sweep to take the steady path.
 
 ## Problem
 

@@ -2,7 +2,7 @@
 
 ## Problem
 
-Three cases were open after [bug-reset-validation-is-inexact.md](../bugs/connections/reset-validation-is-inexact.md). One ended a live connection without a forger,
+Three cases were open after [reset-validation-is-inexact.md](../bugs/connections/reset-validation-is-inexact.md). One ended a live connection without a forger,
 and is fixed. The other two were said to be unfixable or no worse than Linux, and someone who had not written those arguments checked them.
 
 ## A stale RST after a late duplicate: fixed

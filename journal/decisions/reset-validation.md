@@ -1,6 +1,6 @@
 # RST validation across a change of owner
 
-[reset-limits.md](reset-limits.md) supersedes "Why the last cases remain", and what closes in the 120 s after a failover.
+Superseded in part by [A stale RST after a failover, and the two limits of RST validation](reset-limits.md), which replaces "Why the last cases remain", and what closes in the 120 s after a failover.
 
 ## Problem
 

@@ -1,6 +1,6 @@
 # Failing over slow cards and hosts
 
-Its rules are superseded by [detector-redesign.md](detector-redesign.md).
+Superseded by [A smaller failure detector](detector-redesign.md), which replaces its rules.
 
 ## Problem
 

@@ -1,6 +1,6 @@
 # Table growth
 
-The limit of a fifth on small steps is superseded by [opening-timeouts.md](opening-timeouts.md).
+Superseded in part by [Packets timed out while 150 M connections were opened](opening-timeouts.md), which replaces the limit of a fifth on small steps.
 
 ## Problem
 

@@ -1,6 +1,6 @@
 # The write path
 
-Its staging in groups is superseded by [short-write-path.md](short-write-path.md).
+Superseded in part by [A short path for writes](short-write-path.md), which replaces the staging in groups.
 
 ## Problem
 

@@ -1,4 +1,6 @@
-# A flood on congested links and busy CPUs fails saved packets (open)
+# A flood on congested links and busy CPUs fails saved packets
+
+Open.
 
 **Found by** a test of [the response to a congesting flood](flood-delays-writes-of-saved-connections.md) on a busy machine.
 

@@ -1,4 +1,6 @@
-# The start of a flood gets a healthy card failed over (open)
+# The start of a flood gets a healthy card failed over
+
+Open.
 
 **Found by** an independent test of the fix for [floods on closed records](flood-on-closed-records-is-not-limited.md), on links of 20 Mbit/s and a busy machine.
 

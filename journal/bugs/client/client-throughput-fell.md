@@ -5,7 +5,7 @@ Superseded in part by [resent-packets.md](../../decisions/resent-packets.md), wh
 **Open. Found by** an independent comparison with the previous release.
 
 **Symptom.** With 3 + 1 cards on four shared CPUs, `generate --packet-rate max --workers 1` reached 6.6 to 13.6 M packets/s, against 17.3 to 29.6 before.
-It was slower in all 13 alternating pairs of three workloads. `short-tcp` lost about 9%. The [full chassis](../../../docs/performance.md#cost-of-the-fixes-in-030) has about half of its rate.
+It was slower in all 13 alternating pairs of three workloads. `short-tcp` lost about 9%. The [full chassis](../../decisions/figures-of-0.3.0.md#cost-of-the-fixes-in-030) has about half of its rate.
 A flood of RSTs limits a client to 1.3 M packets/s, against 24 M before.
 
 **Probable cause,** from a profile and not bisected: [`ConnectionSequencer`](../resends/resent-packet-acts-twice.md) adds every packet to a hash table and removes it again.

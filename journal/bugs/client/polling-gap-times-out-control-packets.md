@@ -1,5 +1,7 @@
 # A long polling gap timed out control packets
 
+Open. It is fixed except for the case under "What remains".
+
 **Found by** independent tests of [rule 18](../resends/resent-packet-changes-its-result.md), which caused it.
 
 **Symptoms.** Another client opens 10,000 connections/s, so the owners' logs reach back 2 s. An embedded client submits FINs.

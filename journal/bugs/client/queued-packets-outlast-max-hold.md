@@ -1,5 +1,7 @@
 # A connection's waiting packets failed one per `max_hold_ms`
 
+Superseded by [Re-sent packets without a sequencer](../../decisions/resent-packets.md), which removes the client's sequencer.
+
 **Found by** an independent check of client histories.
 
 **Symptom.** While the only interface card was paused for 12 s, 20 echo requests of one ping got their results after 1, 2, 3 and up to 11.6 s. The last nine were accepted.

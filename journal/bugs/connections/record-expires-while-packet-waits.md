@@ -10,7 +10,7 @@ Superseded by [one expiry predicate](../../decisions/one-expiry-predicate.md): a
 
 **Fix.** A packet is judged at the time of its submission. The client sends that time to the interface card. That card adds each request's wait to a batch, if one has waited for 1 ms or more, and the owner derives the time in transit from the batch's deadline. The sweep deletes only what expired at least `max_hold_ms` ago.
 
-An independent check of client histories then found that the wait in the client's `ConnectionSequencer` still counted: 150 of 150 connections were lost when a data packet waited behind an ICMP error or a wrong RST. So did the time of a packet's earlier steps. A released packet and each later step now carry that wait, and share a batch only if it is equal. So does a wait [behind a payload](../resends/payload-hides-the-wait-of-the-next-packet.md).
+An independent check of client histories then found that the wait in the client's `ConnectionSequencer` still counted: 150 of 150 connections were lost when a data packet waited behind an ICMP error or a wrong RST. So did the time of a packet's earlier steps. A released packet and each later step now carry that wait, and share a batch only if it is equal. So does a wait [behind a payload](payload-hides-the-wait-of-the-next-packet.md).
 
 That wait was first measured on the polling clock, which advances in ticks and omits long gaps. An independent test of the fix then lost 100 of 100 connections to a timely HEARTBEAT with a 500 ms gap between its two steps, and to a FIN with a stall of less than a tick. It is now the [real time](packet-is-dated-before-its-submission.md) since the submission (`record_does_not_expire_between_the_polls_for_two_steps`). Letting the preparation restart the timer was rejected, because a refused packet must have no effect.
 

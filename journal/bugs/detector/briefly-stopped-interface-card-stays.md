@@ -1,5 +1,7 @@
 # An interface card with short stops was not failed over
 
+Open. After the fix, 1 of 21 runs still failed.
+
 A regression of [the new slowness rules](../../decisions/detector-redesign.md). An independent tester found it on 58984bb8.
 
 Three hosts have two service cards and one interface card each, and carry 1 M packets/s over all three interface cards. One of those gets SIGSTOP for 30 ms and then runs for 1 ms, for 8 s.

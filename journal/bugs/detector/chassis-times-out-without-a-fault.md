@@ -1,4 +1,6 @@
-# The full chassis times out packets on a guest that stalls (open)
+# The full chassis times out packets on a guest that stalls
+
+Open.
 
 **Found by** `bench/run.py T6-T7 --events 1 --rate 20M`, with 48 + 12 cards and `suspicion_timeout_ms=10`, on a guest with 32 cores that shares its host's CPUs and returns free memory to it.
 

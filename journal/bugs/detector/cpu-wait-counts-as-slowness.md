@@ -1,6 +1,6 @@
 # A card that waited for a CPU, like all the others, was failed over as slow
 
-Its rules are superseded by [detector-redesign.md](../../decisions/detector-redesign.md).
+Superseded by [A smaller failure detector](../../decisions/detector-redesign.md), which replaces its rules.
 
 **Found by** `bench/run.py T6-T7 --events 1 --rate 20M` on the chassis, in both of its runs, and by cluster tests on a busy machine.
 

@@ -1,4 +1,6 @@
-# A cut from the host of the only interface card fails saved packets (open)
+# A cut from the host of the only interface card fails saved packets
+
+Open.
 
 **Found by** an independent test of cuts on three hosts with two service cards each. About half of a client's saved packets fail while the cut lasts. With an interface card on a second host, none does.
 

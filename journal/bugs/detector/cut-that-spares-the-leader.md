@@ -1,4 +1,6 @@
-# A cut that spares the leader can take a peer's card too (open)
+# A cut that spares the leader can take a peer's card too
+
+Open.
 
 **Found by** `--domains` seed 403017812, in which the leader was a witness. The random cuts [now include it](../tools/twelve-seeds-fail-without-a-wrong-verdict.md).
 

@@ -1,4 +1,6 @@
-# A failover exceeds its delay limit, and congestion refuses a repeated SYN (open)
+# A failover exceeds its delay limit, and congestion refuses a repeated SYN
+
+Open.
 
 The delay is traced in [failover-at-peak.md](../../decisions/failover-at-peak.md).
 

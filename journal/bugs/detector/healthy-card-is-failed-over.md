@@ -1,5 +1,7 @@
 # A healthy card was failed over as slow
 
+Superseded in part by [A smaller failure detector](../../decisions/detector-redesign.md), which replaces `SlowCardMonitor`.
+
 **Found by** the audits on real hosts, and the simulator on new seeds.
 
 **How it showed.** A card at half of the peak load stalled twice for 140 ms, 20 ms apart, with a suspicion timeout of 150 ms. It was failed over as slow.

@@ -1,4 +1,6 @@
-# A narrow path between two service hosts was not failed over (partly open)
+# A narrow path between two service hosts was not failed over
+
+Open. It is fixed unless only two hosts have service cards.
 
 **Found by** an independent test of the replication of acknowledgement numbers.
 

@@ -1,5 +1,7 @@
 # A host whose link nearly stopped was failed over too late
 
+Superseded by [A smaller failure detector](../../decisions/detector-redesign.md), which replaces the load probes and the rules for the rate.
+
 **Found by** an independent test of the control plane's fixes. Earlier releases have it too.
 
 **How it showed.** The link into one of three hosts fell to 1 Mbit/s under 200,000 packets/s. The failover took 1.0 to 2.5 s, and 60,000 to 126,000 packets of another host failed. A complete cut and 2 Mbit/s failed none.

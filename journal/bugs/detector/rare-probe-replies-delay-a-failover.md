@@ -1,5 +1,7 @@
 # A slow card's rare probe replies delayed its failover
 
+Superseded by [A smaller failure detector](../../decisions/detector-redesign.md), which replaces the load probes and the rules for the rate.
+
 **Found by** `card_with_a_slow_cpu_loses_its_load`, after other fixes had changed its schedule. It failed 3 of 8 seeds, with up to 139 ms of backlog left 1.5 s after the failover.
 
 **Cause.** The slow card answered a probe only every 75 to 90 ms. The monitor counted as lost only the time between its first and its last reply, so it decided after

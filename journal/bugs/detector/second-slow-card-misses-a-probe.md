@@ -1,6 +1,6 @@
 # The second of two slow cards was failed over for a late probe
 
-Its rules are superseded by [detector-redesign.md](../../decisions/detector-redesign.md).
+Superseded by [A smaller failure detector](../../decisions/detector-redesign.md), which replaces its rules.
 
 **Found by** `only_one_of_two_slow_cards_is_failed_over`, in 1 of 31 schedules, after results had become larger.
 

@@ -1,4 +1,6 @@
-# A slow card or host stays, and saved packets fail (partly open)
+# A slow card or host stays, and saved packets fail
+
+Open. Some of its cases are fixed.
 
 **Found by** the audits on real hosts, and the simulator on new seeds. The first and third rows are fixed; the other tests are expected to fail.
 

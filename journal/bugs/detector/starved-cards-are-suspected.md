@@ -1,6 +1,6 @@
-# Cluster tests fail on a starved machine (partly open)
+# Cluster tests fail on a starved machine
 
-Its rules are superseded by [detector-redesign.md](../../decisions/detector-redesign.md).
+Superseded by [A smaller failure detector](../../decisions/detector-redesign.md), which replaces its rules.
 
 **Found by** CI on busy machines. [fault-tests.md](../../decisions/fault-tests.md#on-a-starved-machine) lists the seven failures. The tests themselves were not rerun under contention; their symptoms were reproduced as follows.
 

@@ -1,5 +1,7 @@
 # A card that waited for a silent card's lease was failed over as slow
 
+Superseded by [A smaller failure detector](../../decisions/detector-redesign.md), which replaces the load probes and the rules for the rate.
+
 **Found by** `test_udp_cut_of_the_leaders_host_spares_the_others` on a busy machine, once before this release's changes and once after.
 
 **How it showed.** Two cut-off cards were failed over. 320 ms later, with a lease of 300 ms, a healthy card followed: "in 480 ms it decided 48% of the packets".

@@ -1,4 +1,6 @@
-# Four stalls that were never explained (open)
+# Four stalls that were never explained
+
+Open.
 
 **Found by** benchmarks and soak runs.
 

@@ -1,6 +1,6 @@
-Superseded by [fragment reassembly](../../decisions/fragment-reassembly.md): no fragment is decided before its datagram is complete, and there are no fragment records.
-
 # A chosen identifier and offset took another datagram's verdict
+
+Superseded by [fragment reassembly](../../decisions/fragment-reassembly.md): no fragment is decided before its datagram is complete, and there are no fragment records.
 
 **Found by.** An independent test of the clients and connectors; the IPv4 case by reading the fix.
 

@@ -1,6 +1,6 @@
-Superseded by [fragment reassembly](../../decisions/fragment-reassembly.md): no fragment is decided before its datagram is complete, and there are no fragment records.
-
 # A first fragment that timed out was reported as accepted
+
+Superseded by [fragment reassembly](../../decisions/fragment-reassembly.md): no fragment is decided before its datagram is complete, and there are no fragment records.
 
 **Found by.** An independent check of recorded client histories.
 

@@ -1,6 +1,6 @@
-Superseded by [fragment reassembly](../../decisions/fragment-reassembly.md): no fragment is decided before its datagram is complete, and there are no fragment records.
-
 # Two firewalls in series lost spaced fragments
+
+Superseded by [fragment reassembly](../../decisions/fragment-reassembly.md): no fragment is decided before its datagram is complete, and there are no fragment records.
 
 **Found by.** An independent test of the bridge.
 

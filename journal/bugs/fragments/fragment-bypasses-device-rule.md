@@ -1,5 +1,7 @@
 # Fragments passed from a denied device
 
+Superseded in part by [Fragments: reassemble the headers at one owner](../../decisions/fragment-reassembly.md): there are no fragment records to read.
+
 **Found by.** An independent test of the bridge.
 
 **Symptom.** 50 of 50 fragments from a denied device passed if they had the addresses and identifier of a permitted datagram; with

@@ -1,6 +1,6 @@
-Superseded by [one timeout for fragments](../../decisions/one-timeout-for-fragments.md), which fixes the open cases and the checker.
-
 # Bug: the fragment timeout runs during a failure
+
+Superseded by [one timeout for fragments](../../decisions/one-timeout-for-fragments.md), which fixes the open cases and the checker.
 
 Five random seeds at 1c1bd114 failed with "fragments got a needless drop, refusal or timeout". Each has a single failure, and a `fragment_timeout` of
 three suspicion timeouts (75 ms). `up` chooses that ratio only for a `suspicion_timeout_ms` of 167 or more. The default ratio is 20.

@@ -1,6 +1,6 @@
-Superseded by [fragment reassembly](../../decisions/fragment-reassembly.md): no fragment is decided before its datagram is complete, and there are no fragment records.
-
 # A full table failed a saved connection's fragments
+
+Superseded by [fragment reassembly](../../decisions/fragment-reassembly.md): no fragment is decided before its datagram is complete, and there are no fragment records.
 
 **Found by** an independent test of [the limit on fragment records](first-fragments-fill-table.md), which caused it.
 

@@ -1,6 +1,6 @@
-Superseded by [one timeout for fragments](../../decisions/one-timeout-for-fragments.md): `fragment_timeout_ms` is obsolete.
-
 # A named `max_hold_ms` shortened the fragment timeout
+
+Superseded by [one timeout for fragments](../../decisions/one-timeout-for-fragments.md): `fragment_timeout_ms` is obsolete.
 
 **Found by.** An independent test of the bridge's fixes.
 

@@ -1,5 +1,7 @@
 # An orphan stalled its flow, and denied frames filled the bridge's buffer
 
+Superseded in part by [Fragments: reassemble the headers at one owner](../../decisions/fragment-reassembly.md): there are no fragment records to read.
+
 **Found by.** An independent test of the bridge.
 
 **Symptom.** The fragments last, first, last delayed a saved flow by 500 ms. A denied flow that repeated them made other

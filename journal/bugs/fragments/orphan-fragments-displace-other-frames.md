@@ -1,5 +1,7 @@
 # A flood of orphans displaced the frames of saved connections
 
+Superseded in part by [Fragments: reassemble the headers at one owner](../../decisions/fragment-reassembly.md): there are no fragment records to read.
+
 **Found by.** An independent test of the clients and connectors.
 
 **Symptom.** With 40,000 orphans a second, a saved connection lost half of its fragmented datagrams. With 125,000 pending orphans,

@@ -1,6 +1,6 @@
-Superseded by [fragment reassembly](../../decisions/fragment-reassembly.md): no fragment is decided before its datagram is complete, and there are no fragment records.
-
 # `replay` mixed datagrams after a hash collision
+
+Superseded by [fragment reassembly](../../decisions/fragment-reassembly.md): no fragment is decided before its datagram is complete, and there are no fragment records.
 
 **Found by** an independent test of the clients.
 

@@ -1,6 +1,6 @@
 # `card add` returned early, or printed another rebalance's figures
 
-The card that was 16% above the mean has since been explained, in [bug-card-above-the-mean.md](../placement/card-above-the-mean.md).
+The card that was 16% above the mean has since been explained, in [card-above-the-mean.md](../placement/card-above-the-mean.md).
 
 **Found by** code review, and a run on 48 loaded cards in which an addition reported 1.38 shares. That run was not repeated.
 

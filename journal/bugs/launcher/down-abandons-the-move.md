@@ -9,7 +9,7 @@ and 31% of the connections were lost.
 drain and stopped the cards.
 
 **Fix.** A refusal is repeated like any other failure, and never permits a stop by itself. See
-[bug-down-skips-the-move.md](down-skips-the-move.md). Suspected cards count as remaining, because they may
+[down-skips-the-move.md](down-skips-the-move.md). Suspected cards count as remaining, because they may
 return.
 
 **Tests.** `test_down_waits_while_paused_cards_prevent_the_move`.

@@ -1,6 +1,6 @@
 # Cards took twice the memory that `up` checked for
 
-The 135 bytes and the measured bound are superseded by `memory-limit.md`.
+Superseded in part by [One memory limit for both address families](../../decisions/memory-limit.md), which replaces the 135 bytes and the measured bound.
 
 **Found by** an independent test of the core.
 

@@ -12,7 +12,7 @@ Superseded in part by [cluster-formation.md](../../decisions/cluster-formation.m
 
 **Tests.** `tests/cluster/test_host_restarts.py`.
 
-**Cost.** `up` listens for 1 s on loopback and 3 s elsewhere, unless it has just generated the key. After a full stop, it waits for hosts that are still off, or for their forced removal. Linux limits ICMP errors to about one a second per destination, so a host with many cards that does not run `join` takes about that long per card. Two limits remain. Some firewalls [look like an exit](../detector/firewall-rejection-counts-as-exit.md). And a SQLite host with an empty disk that is also cut off, and has enough cards of its own, cannot tell its start from a first one, and [rejoins later](../store/isolated-host-starts-a-second-cluster.md).
+**Cost.** `up` listens for 1 s on loopback and 3 s elsewhere, unless it has just generated the key. After a full stop, it waits for hosts that are still off, or for their forced removal. Linux limits ICMP errors to about one a second per destination, so a host with many cards that does not run `join` takes about that long per card. Two limits remain. Some firewalls [look like an exit](../store/firewall-rejection-counts-as-exit.md). And a SQLite host with an empty disk that is also cut off, and has enough cards of its own, cannot tell its start from a first one, and [rejoins later](../store/isolated-host-starts-a-second-cluster.md).
 
 **Rejected and failed.** Letting `up` decide needs the member list, which an etcd member cannot read without the other hosts. Never starting a new generation would make a plain second `up` ignore `--policy` and report every partition as lost. At first, a forced removal during the wait continued the old log. An independent test showed that this ignored `--policy`, and that the ids which `join` had just received collided with the log's. The removal now counts as proof of an exit. A timeout for silent cards is the same bug with a cut link. The first run of the new tests, eight clusters on four cores, failed because healthy cards were failed over as slow; they set `slow_delay_ms` to 10 s until [that bug](../detector/cpu-wait-counts-as-slowness.md) was fixed.
 

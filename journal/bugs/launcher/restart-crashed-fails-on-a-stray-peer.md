@@ -1,4 +1,4 @@
-# `restart --crashed` fails on a controller peer that missed a start with SQLite (open)
+# `restart --crashed` fails on a controller peer that missed a start with SQLite
 
 Superseded in part by [cluster-formation.md](../../decisions/cluster-formation.md).
 

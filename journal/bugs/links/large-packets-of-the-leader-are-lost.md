@@ -1,4 +1,6 @@
-# No failover ended while the leader's large packets were lost (open with etcd)
+# No failover ended while the leader's large packets were lost
+
+Open. It is fixed except with etcd.
 
 **Found by** an independent test of network faults.
 

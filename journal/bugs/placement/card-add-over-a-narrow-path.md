@@ -1,4 +1,6 @@
-# `card add` over a narrow path fails over healthy cards (open)
+# `card add` over a narrow path fails over healthy cards
+
+Open.
 
 **Found by** an independent test of [the failover of a narrow path](../detector/narrow-path-is-not-failed-over.md), whose regression it is.
 

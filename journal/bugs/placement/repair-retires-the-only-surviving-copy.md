@@ -1,6 +1,6 @@
 # A repair retired the only copy that survived the loss of a domain
 
-Superseded: [the third copy now survives the repair](promoted-card-merges-its-own-copy.md), which also fixes the last section.
+Superseded by [The loss of one domain during a move timed out a re-sent RST](promoted-card-merges-its-own-copy.md): the third copy now survives the repair, which also fixes the last section.
 
 `simulator --domains --seed 28` failed on c3218777 with a timeout under a single fault.
 

@@ -1,4 +1,6 @@
-# A closing brace ends a statement, although `nft` needs a separator (open)
+# A closing brace ends a statement, although `nft` needs a separator
+
+Superseded by [One syntax check for the whole policy file](../../decisions/policy-syntax-check.md), which rejects such files. Its test now passes.
 
 **Found by** an independent test of the policies.
 

@@ -1,6 +1,8 @@
 # A flood discards the results of pending packets
 
-**Open. Found by** reading the code, and reproduced in the simulation.
+Open.
+
+**Found by** reading the code, and reproduced in the simulation.
 
 **Symptom.** If a card logs more writes than its log holds, at least 360,000, while a packet awaits its second attempt, a control packet or a payload of a flow that has just changed gets `timeout`. No verdict is wrong.
 

@@ -29,8 +29,8 @@ other partitions.
 | `reassign_partition`, `kRedirectAppliedReply` | A repair | No |
 | `PacketRouter::reset_link` | The transport lost messages; 256 MiB of held messages; an embedded card lost its membership | A relay's restart was, which is a bug of its own |
 | `kRedirectReply`, `kLateReply`, a rejected batch | The attempt certainly had no effect | Harmless |
-| `CardDirectory::replace_view` | A card left the view | Yes: [bug-local-card-join-resends-packets.md](local-card-join-resends-packets.md) |
-| `CardDirectory::handle_peer_event`, `should_abandon` | An exit, a reset, silence or a suspicion | It was: [bug-sole-interface-card-restart-resends.md](sole-interface-card-restart-resends.md) |
+| `CardDirectory::replace_view` | A card left the view | Yes: [local-card-join-resends-packets.md](local-card-join-resends-packets.md) |
+| `CardDirectory::handle_peer_event`, `should_abandon` | An exit, a reset, silence or a suspicion | It was: [sole-interface-card-restart-resends.md](sole-interface-card-restart-resends.md) |
 | `abandon_embedded_card` | A suspicion, or two gaps of half of `max_hold_ms` between polls | No |
 
 A client that does not poll during the whole removal of a card can still send packets to it afterwards, or lose the

@@ -1,5 +1,7 @@
 # Re-sent packets fail three of 100,000 seeds
 
+Superseded in part by [Re-sent packets without a sequencer](../../decisions/resent-packets.md), which removes the client's sequencer.
+
 **Found by** `simulator --seed 52000000 --count 100000` at 7d5ab2c.
 
 | Seed | Violation |

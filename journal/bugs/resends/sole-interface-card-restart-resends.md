@@ -1,6 +1,6 @@
 # The restart of the only interface card sent packets again
 
-**Found by** reading the code for [bug-planned-move-applies-packets-twice.md](planned-move-applies-packets-twice.md), and then reproduced.
+**Found by** reading the code for [planned-move-applies-packets-twice.md](planned-move-applies-packets-twice.md), and then reproduced.
 
 **Symptom.** Five `card restart` commands made a busy client re-send 280 packets over shared memory, and 456 over UDP. With two interface cards it re-sent none.
 

@@ -1,4 +1,4 @@
-# A first host without its store and its link starts a second cluster (partly open)
+# A first host without its store and its link starts a second cluster
 
 Superseded in part by [cluster-formation.md](../../decisions/cluster-formation.md).
 

@@ -1,4 +1,4 @@
-# `up` without `--controller-peers` starts a second cluster (open)
+# `up` without `--controller-peers` starts a second cluster
 
 Superseded in part by [cluster-formation.md](../../decisions/cluster-formation.md).
 

@@ -1,4 +1,6 @@
-# Three failures in the last checks (open)
+# Three failures in the last checks
+
+Open.
 
 None was repeated or analysed, and none has a fix or a test.
 

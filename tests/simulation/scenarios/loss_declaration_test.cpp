@@ -1,4 +1,4 @@
-// See journal/bugs/detector/losses-are-declared-slowly.md.
+// See journal/bugs/placement/losses-are-declared-slowly.md.
 
 #include "simulation/checks/card_state.h"
 #include "simulation/scenarios/loaded_scenario.h"

@@ -235,7 +235,7 @@ TEST_P(LoadBalancingTest, slow_card_of_three_small_hosts_sheds_load) {
   expect_limited_shift(slow_id);
 }
 
-// See journal/bugs/detector/slow-card-of-two-hosts-sheds-no-load.md.
+// See journal/bugs/placement/slow-card-of-two-hosts-sheds-no-load.md.
 TEST_P(LoadBalancingTest, slow_card_of_two_unequal_hosts_sheds_load) {
   add_hosts({5, 4});
   max_held_excess_ = 0.131;  // Host separation needs it.

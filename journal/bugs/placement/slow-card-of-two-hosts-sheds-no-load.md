@@ -1,4 +1,4 @@
-# A slow card of two small hosts shed no load (partly open)
+# A slow card of two small hosts shed no load
 
 In a [new ring with even successors](../../decisions/failover-at-peak.md), each of the 5 + 4 cards sheds some load, and its test passes. Rings that have grown to 5 + 4 were not tried.
 

@@ -1,4 +1,4 @@
-# A firewall's rejection counted as a card's exit (partly open)
+# A firewall's rejection counted as a card's exit
 
 Superseded in part by [cluster-formation.md](../../decisions/cluster-formation.md).
 
@@ -20,6 +20,6 @@ A running service card listens on that port, and the kernel answers for a paused
 **Regression.** An independent test showed that an added card then took the TCP port of a crashed etcd member. Those ports are now reserved (`test_added_card_takes_no_port_of_a_crashed_etcd_member`).
 
 **What cannot be fixed.** A firewall on every other host that rejects UDP with ICMP and TCP with an RST, while the cards' heartbeats are blocked too, sends the same bytes as hosts that have run `down`.
-If the first host stopped before them, no record of their stop exists either. That case of the test is expected to fail. The old table survives: the new one counts as a [second cluster](../store/isolated-host-starts-a-second-cluster.md).
+If the first host stopped before them, no record of their stop exists either. That case of the test is expected to fail. The old table survives: the new one counts as a [second cluster](isolated-host-starts-a-second-cluster.md).
 
 **Rejected.** Accepting only a statement of the host's own `join`. `up` followed by `join`, one after another, would then hang after every full stop, which needs no fault.

@@ -1,6 +1,8 @@
 # The wait behind a payload counted as idle time
 
-**Found by** an independent test of [the earlier fix](../connections/record-expires-while-packet-waits.md).
+Superseded by [One expiry predicate, on the owner's clock](../../decisions/one-expiry-predicate.md): a record outlasts its timeout by `max_hold_ms`.
+
+**Found by** an independent test of [the earlier fix](record-expires-while-packet-waits.md).
 
 **Symptom.** 100 ms before half-open records expired, a card paused, and a client submitted an invalid ACK and then the SYN-ACK of each. 40 to 53 of 100 SYN-ACKs got `drop unknown`.
 
