@@ -84,6 +84,7 @@ starts with `Open.` if the bug is not fixed, and with `Superseded by [title](pat
 - [Figures of version 0.1.0](decisions/figures-of-0.1.0.md)
 - [Earlier and invalid figures of 0.2.0](decisions/figures-of-0.2.0.md)
 - [Figures of 0.3.0](decisions/figures-of-0.3.0.md)
+- [Figures of development builds of 0.4.0](decisions/figures-of-0.4.0.md)
 - [First packets against 09ed483](decisions/first-packet-branches.md)
 - [The cost of a first packet](decisions/first-packets.md)
 - [Why a flood raises the p99](decisions/flood-latency.md)

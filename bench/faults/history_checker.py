@@ -1,4 +1,4 @@
-"""Checks a history, and a listing of the records, against the promises in docs/testing.md.
+"""Checks a history, and a listing of the records, against the promises in tests/README.md.
 
 A packet takes effect between its send time and its receive time, or, without a verdict, at any
 later time or never. A result is a violation only if no order of the packets explains it.

@@ -69,3 +69,27 @@ Resizing one table, erasing a partition's tombstones after a backfill or before 
 The delays from which new connections are refused were made constants of 75, 100 and 250 ms, independent of `max_hold_ms`. The fault
 test that caps a host at 2 Mbit/s then had six SYNs refused, although its packets may wait for two minutes. Those refusals exist only
 to keep saved packets from expiring, so they follow `max_hold_ms` again. A setting of their own would need that test to set it too.
+
+## As built in 0.4.0
+
+### Rebalancing
+
+The planner runs in the background whenever the active service cards or their weights change. Each partition's next step then follows from its assignment and the ring alone, so changes can overlap and a new leader continues from the log. An owner has at most `max_open_backfills` planned backfills and `max_open_transfers` open transfers per 2,048 partitions that it owns. The whole cluster has at most four cards' share of the partitions in planned backfills, or `max_open_backfills` if that is more. At most 32 cards are admitted at a time, from alternating hosts.
+
+Large tables have further limits, which keep a move from delaying packets:
+
+| Work | Limit |
+|---|---|
+| Records in one card's open transfers, whose packets wait | 24,576; 4,096 for a replica that becomes the owner |
+| Time between entries other than failovers | 5 ms, plus 50 µs per member. From 4 M connections on, 10 ms, or 60 ms while a partition is degraded |
+| Records in the planned backfills to one card | 262,144, from as many cards as possible |
+| Entries that a card sends, and that it requests, for backfills | 30% of a core each, or within a host up to 45% for a card that owns few partitions yet; [less while its packets queue](../../docs/overload.md#background-work) |
+| Entries between hosts, for backfills and for replicas that become owners | The [spare bandwidth](../../docs/deployment.md#congestion) |
+
+A card without spare time therefore restores its second copies more slowly. The controller logs `every partition has two complete copies` and `rebalancing has ended`. In `status --json`, each service card has the counters `transfer_count`, `transfer_pause_us` and `slow_transfer_count` (over 5 ms), and the gauge `max_transfer_pause_us`, which restarts after 2 s without a transfer. A pause lasts from applying a transfer until the card answers for the partition, and includes any stall of either card.
+
+A suspected card, or a single dead one, keeps its tokens. A repair puts each new replica where the ring without that card assigns it, and the card gets the same partitions back when it returns.
+
+A removal or drain is refused if it would leave fewer than three active service cards, no interface card, or too little room for the current connections with one more card down. A restart may leave two service cards and needs no spare room. It may leave no interface card only if the cluster has just one.
+
+A repair that would leave no replica waits if a drained card has just stopped, for up to half of `max_hold_ms` after that card was last heard. Its next incarnation then becomes the replica, and no new connection is refused. A forced removal is refused while the controller hears the card. That of a host spares the running cards that joined after all its silent ones, so a replacement may have the same name.

@@ -72,3 +72,25 @@ A stray controller peer is now not admitted, and its `restart --crashed` repeats
 
 Nothing on the packet or write path. One more commit at a cluster's first start. After a full stop, the first host no longer starts until one other host has run `join`,
 even if the others' ports are closed. A changed card count on the first host restarts its controller once, to take the log's id: 1.9 s instead of about 1 s on loopback, on a shared machine.
+
+## As built in 0.4.0
+
+### Starting and rejoining
+
+The log's first entry creates the cluster, and a start entry begins an empty table. A controller appends neither while another table may exist, and silence, an ICMP error or an RST never shows that none does.
+
+Each `up` gives its controllers a new `start_generation`. Such a controller continues the log's table as soon as it hears one of its members. Otherwise the first host's controller listens for `start_delay_ms`, and then needs all of these:
+
+1. **A log, or the right to create one.** It has that right on loopback, or with the file `only-host`. [`init`](../../docs/deployment.md#creating-a-cluster) writes that file, and the controller deletes it before another host becomes a member.
+2. **Proof that each card with a copy has exited,** even a retired copy or a backup. The log lists the card as dead; or a command on its host has found its port closed or its pid gone, and says so with the cluster key; or a new process asks to join from its address and port; or the operator has removed it by force, and the start then needs that many fewer service cards. A directory also vouches for the cards that it ran under an earlier address or name.
+3. **A statement from one other host of the log,** or its forced removal, even if it held no copy: the store may be a backup. If the log lists no other host, that takes loopback or `only-host`.
+
+For example, three hosts lose power. `up` on the first states its own cards' exits and waits. `join` on the second states its exits, and waits too. After the third's statement, the controller allocates ids. Each host starts its cards with their old ids, and the controller commits the start entry when enough have asked to join.
+
+A card's join request names its cluster id and the start whose options it has, and no other cluster or start admits it. `only-host`, `original` and a key's `FILE.unused` each hold their own inode number and birth time, so a copy is not valid.
+
+The log keeps the last version of each of the last 32 tables. A card of an earlier one is told to exit, unless a card of that table has later entries. It then keeps running, and `status` reports `second_cluster`.
+
+An etcd member that has forgotten an entry could elect a leader without it, so a new quorum includes the newest Raft log. When its host starts, a member waits until the other two have a quorum, or another waiting member's log ends earlier. So the oldest of the three never votes in the first quorum. For example, host2 returns with an old image and host1 missed the last change. host1 starts and host2 waits, so host1 can form a quorum only with host3. The first member of a new cluster starts at once, and so does one that crashes while its host runs.
+
+A member is replaced, once the other two have a quorum, if its data is damaged or a copy, which the marker `etcd-N/original` shows. Without data, it starts only with the right to create the cluster, or if a running member lists it as one that has never run. See [restoring controller peers](../../docs/deployment.md#restoring-controller-peers).

@@ -82,3 +82,87 @@ The shared machine then had a load average over 110 on 32 CPUs, and the old desi
 A card that crashes while the others stall, or within a second of another host's failover, goes up to 500 ms later. A heartbeat has one more field, and the packet path is unchanged.
 
 `experiments/old_detector/` has the files that were replaced.
+
+## As built in 0.4.0
+
+### Reasons
+
+The leader suspects a card that is **silent**, **cut** from its peers or [**slow**](../../docs/control-plane.md#slow-cards-and-hosts). A wrong suspicion costs copying, never a record. `src/controller/failure/detection_timeouts.h` has every time of this section.
+
+For example, host2 loses power, with `suspicion_timeout_ms=150` and `lease_duration_ms=120`:
+
+| ms | Event |
+|---|---|
+| 150 | A card of host1 has waited the whole timeout for card 2, and reports it. The leader probes both, and the other cards of host2 |
+| 188 | A quarter of the timeout has passed, and only the reporter has answered. One entry suspects all cards of host2 |
+| 308 at most | The last lease of card 2 has ended, and its replicas answer the waiting packets |
+
+`status`, the controller's output and the log give the reason:
+
+| Reason | What happened | What to do |
+|---|---|---|
+| `its process exited` | A process of the same host saw the exit, so nothing is awaited | Read the card's log |
+| `did not answer a probe` | It is paused or cut off | Nothing if it rejoins. If healthy cards are suspected, give them cores or raise `suspicion_timeout_ms` |
+| `no card of its host answered`, `no host of its failure domain answered` | The host, its relay or a whole [rack or site](../../docs/deployment.md#failure-domains) is down or cut off | Repair it, or remove it by force |
+| `no heartbeat`, `has not heard the leader` | No traffic revealed the fault, so it took `heartbeat_timeout_ms` | As for a probe |
+| `its links ... are overdue` | Both ends of a link answer, but do not reach each other. The card with the most such links goes; in a tie an interface card, unless it is the last. Two service cards always remain. A cut between two hosts takes cards of only one, and a last copy only if it must | Check the routes and firewalls between the named cards |
+| `only clients of its host keep waiting` | An embedded card waits for a service card that has idle time. It uses standalone cards until it rejoins | Check that client's link |
+| `packets kept waiting` | It answers, but [too slowly](../../docs/control-plane.md#slow-cards-and-hosts) | Give it its CPU time or bandwidth back |
+
+A suspected card rejoins by itself when it has caught up with the log, has stopped reporting its peers, and `rejoin_delay_ms` has passed. That delay doubles with each repeated suspicion, up to 32 times.
+
+### Stalls
+
+The leader waits longer where a failover would not help:
+
+| Condition | Extra time |
+|---|---|
+| Over a quarter of the members, not all on one of several hosts, have just sent a heartbeat late, as on busy CPUs or guests with steal time | Four times that delay, up to half of `heartbeat_timeout_ms`. Longer stalls get twice their length |
+| Another host has survived a failover within `heartbeat_timeout_ms`, and the repair continues. Its cards are all busy with that entry | Half of `heartbeat_timeout_ms` |
+| The card's process is runnable on the leader's host, its probe replies are late, or it grants leases but acknowledges nothing | Up to `max_stall_ms` |
+| The link is [congested](../../docs/deployment.md#congestion) | Its queueing delay. A card reports no peer while their data still moves |
+| A suspected service card has turned out to be alive | Twice `suspicion_timeout_ms`, doubling with each further one, until the rebalancing ends. At most `max_stall_ms` once every partition has two copies |
+
+### Cuts
+
+**The waits of a suspected card, or of a host that was just cut off, are no evidence against other hosts.** The leader probes every other host four times per `suspicion_timeout_ms`. A host that misses a round counts as cut off for half of `heartbeat_timeout_ms`. If a third of the hosts miss it, and at least two, the leader's own host does instead.
+
+For example, the leader's host loses its packets to host2 for 150 ms, and to host3 for 280 ms. Both miss a round, so host3 stays. Had host3 crashed meanwhile, host2 would report it too, and the failover would take the usual time. A cut that affects one peer alone for longer than `suspicion_timeout_ms` before it spreads, or for half a second after the rest has ended, is a cut between two hosts, and either of them can go.
+
+If a card of the serving side crashes before the repair has ended, some records are only across the cut. The leader then forwards their [merge](../../docs/protocol.md), at one message per round trip.
+
+**A leader that may still be cut off suspects nobody.** It must hear a third of the cards to act on reports, and half to act on silence. Of two or more other hosts, one must also answer its probes. Drained cards count only while it hears no other host.
+
+Neither share is needed when **a single host has failed**, however many cards it had: all its members are silent, every other host is heard, and the heard cards have a complete copy of every partition. Two hosts cannot tell a cut from a crash, so there the controller's host serves alone in both cases, and the other keeps its copies as [backups](../../docs/protocol.md#backups).
+
+In these rules, another [failure domain](../../docs/deployment.md#failure-domains) counts as one host.
+
+### Slow cards and hosts
+
+**A card is slow when packets keep waiting over `slow_delay_ms` for it, and its load does not explain that.** It is then failed over like a silent card, with the other slow cards of its host:
+
+| The log says | Evidence |
+|---|---|
+| `it decided N% of the packets` | It is saturated, and has fallen six times `slow_delay_ms` behind healthy cards: three times for a service card that has nearly stopped. Saturated means no idle time, or waits of five times `slow_delay_ms` and at least `suspicion_timeout_ms` |
+| `its host has a longer round trip` | For six times `slow_delay_ms`, every probe reply has been `slow_delay_ms` later than the link's queue explains |
+| `writes wait only on the path between` | Replicated writes keep waiting between two hosts, and on no path to a third. The service cards of one of the two go |
+
+For example, with `slow_delay_ms=50`, a card falls to a quarter of its speed. It loses 75 ms of work in every 100, so it is 300 ms behind after 400 ms, and goes at its next heartbeat. A card at 80% of its load takes 1.5 s. A card that keeps up stays. One stall counts as two heartbeat intervals at most, so only recurring ones, as under a CPU quota, make a card slow.
+
+It returns after `slow_rejoin_delay_ms`, which doubles each time that it is still slow. Each such attempt delays some packets again, so drain a card that stays slow. A host with a longer round trip returns only when that has ended. A client on a slow host stays behind the slow link, and its packets can still fail.
+
+A failover must not make matters worse, so there is none in the cases below. Packets can then be [refused](../../docs/overload.md#when-time-is-short). `status`, the dashboard and `flowring_card_slow` still name the cards:
+
+```
+warning: service card 3 on host host2 is slow: packets keep waiting over 50 ms for it
+```
+
+| Case | What to do |
+|---|---|
+| The cluster is overloaded. That starts with long waits for a quarter of the other cards, and ends when packets wait for no other host. An interface card is spared until its queue from that time is gone. A card that was recently slow is not spared | Add cards or bandwidth. Stop nothing |
+| The card decides as many packets as the others, or nearly as many as its failover would leave | Look for a hot connection in `status`. Give slower hardware a lower weight |
+| Another card or host is out for slowness, and is still distant, or the two were slow together, or this one stalls. Otherwise that one returns at once, and this one goes | Repair or remove one of them |
+| The card holds a partition's only complete copy | Wait for the repair |
+| It is one of two service cards, or the only interface card | Add a card |
+
+A host with half of the service cards or more loses at most one card. Raise `slow_delay_ms` if long waits are normal for your hosts.

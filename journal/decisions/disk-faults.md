@@ -38,3 +38,13 @@ snapshot is also written in chunks of 128 KiB, and an append waits for at most o
 every gap between chunks, so the writers of a process queue on a mutex. A separate snapshot file was rejected: its sync would
 hold the disk just as long, and the store would no longer be one file. The chunks made the SQLite format version 2.
 The gain in milliseconds was not measured; a test shows an append that commits in the middle of a 64 MiB snapshot.
+
+## As built in 0.4.0
+
+### A full or slow disk
+
+A failover needs a commit, so the controller keeps 8 MiB allocated in the files of SQLite, or of the etcd members that `up` starts. When the disk is full, `status` and the controller's log say so, and commits use that reserve. It lasts for hundreds of entries at least, but an etcd member exits if its snapshot, due every 2,000 writes, finds no space. So free the disk before you change the cluster. Policies and snapshots over 256 KiB are refused meanwhile. A copy-on-write file system, such as Btrfs or ZFS, may not honor the reserve.
+
+While the store commits nothing, `status` gives its error, and shows the cards that have exited or are silent with the note `the failover is not committed`. The failover follows by itself when the store works again.
+
+On a slow disk, each step of a repair takes one commit, and the leader stays. Packets time out if the first commit takes longer than `max_hold_ms`. With three etcd members on disks of 20 IOPS and 200,000 connections, two repairs took 4.3 and 4.9 s, and no packet timed out.

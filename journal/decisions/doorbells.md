@@ -52,3 +52,12 @@ with disabled timing probes. The second with 238 cards ran under `perf`.
 
 Both rates **miss** their targets, and the largest empty card exceeds 32 MiB. With 238 cards the profile is flat: reading the links and
 the context switch lead with about 6% each of the samples outside the idle loop.
+
+## As built in 0.4.0
+
+Within a host, a sender announces its messages by setting the link's bit, its **doorbell**, in the receiver's
+shared status page. A duty cycle reads those links, and polls at most 96 recently used ones, so idle links
+add no polling. A message on an open link needs a system call only if its receiver sleeps.
+
+`up`, `join` and `card add` fork their cards from one fork server, which then exits. These cards have the same random
+address layout, so those that share a core also share its branch predictions.

@@ -76,3 +76,34 @@ polled after 512 packets, which is about 19 per message to 48 service cards. A s
 
 So a request message and its reply cost the router about 390 ns. The generator's burst is now 2,048 when it steers. It sends only
 packets that are due, so this changes a fixed rate only while the worker is behind.
+
+## As built in 0.4.0
+
+### Admission and fallback
+
+A client can be its own interface card. It then hashes the caller's descriptors in place and sends them straight to
+their service cards, which saves two copies and two of a packet's four hops.
+
+```cpp
+flowring::Client client(cluster_directory, {}, flowring::Steering::kEmbedded);
+```
+
+In C, call `flowring_open_embedded_client`. All other calls and results are the same. Use it for long-running threads with
+many packets: each such client costs a log entry, a copy of the ring and a link to each service card. Submit spans
+of many packets, because each call makes its own batches. Single frames are batched until the next poll.
+
+The cluster still needs one standalone interface card, which names the controllers. The client fails over to the standalone cards
+whenever it cannot steer, and returns by itself. `is_steering()` (`flowring_is_steering`) says which it uses. Meanwhile those cards limit its rate.
+
+| Event | Behavior |
+|---|---|
+| The client starts | It waits up to 1 s for a controller to admit it, and otherwise joins later. A cluster admits 1,024. |
+| No leader answers it | A client that has joined keeps steering. If a service card then stops answering too, its link may be cut, so it uses standalone cards until that card or a leader answers. |
+| Its copy of the log lacks a packet's device path | It uses standalone cards until the entry arrives. |
+| The client is destroyed, or its exit is observed | It is removed at once. |
+| It is silent for `dead_member_retention_ms` | It is removed, and joins again when it next polls. |
+| It does not poll for half of `max_hold_ms` | It uses standalone cards until it has polled for `suspicion_timeout_ms` without such a gap. After a second gap its pending packets are sent again. |
+| Its link to a running service card fails | After `max_stall_ms` more than for other links, the cluster suspects the client, never the service card. It uses standalone cards until it rejoins. |
+
+No command, quorum or failover waits for an embedded card, and no other client uses it. `status` and the metrics list it with an id from
+1000000001 on, and with the statistics of its last heartbeat.

@@ -167,3 +167,27 @@ That better code gains nothing suggests that this guest's limit is the latency o
 
 Not built: a small second table for the 1% of records that get 60% of the packets, whose translations would stay cached. It could save at most a tenth of the chassis's
 time (computed), and every writer, sweep and copy would have to look in two tables.
+
+## As built in 0.4.0
+
+### Requests
+
+A flow id is the 128-bit AES CBC-MAC of the key under the cluster's secret. An IPv4 key is one block, so
+decrypting its id returns it. An IPv6 key follows from its id and 24 further bytes, the **remainder**.
+
+| Packet | Request |
+|---|---|
+| TCP data | 23 bytes: id, packet number, direction, acknowledgement number |
+| Other data | 19 bytes |
+| Any other kind, a re-sent packet, IPv6 DNS | One more byte, and for IPv6 the remainder |
+
+A packet's number is a 16-bit offset. Its base takes 8 bytes for each run of requests that share it,
+usually those of one ingress. A message whose runs are too short for that has whole numbers of 8 bytes.
+
+An owner that has no entry for an IPv6 id asks for the remainder, so the first packet of an IPv6 UDP
+flow takes one more round trip. If more than one in 256 of a link's requests miss, it sends
+the remainders of all its TCP requests, or of all the others, for a while.
+
+With 2^30 records, a lookup finds another flow's record with a probability of 2^-98. A packet that could
+change the record and carries its remainder is compared in full. On a mismatch it is refused as
+`table_full`, and counted in `flow_id_collision_count`.

@@ -77,3 +77,14 @@ Reading and deleting a record took the cards 160 to 350 ns. A backlog has long l
 
 Under live `short-tcp` traffic on four cards, alternating runs saved 0.65, 1.05 and 1.07 M connections a second without an exporter, and 0.87, 1.07 and 0.94 M with IPFIX over TCP.
 None of 24 M records was lost. The machine's load hides the difference, and it could not open 2 M connections a second, so that sustained rate is not measured.
+
+## As built in 0.4.0
+
+### Positions
+
+The records that await an [exporter](../../docs/flow-log.md) are part of each copy of their partition. The owner numbers them, above those of all earlier terms, and streams them
+like writes; a connection's last record shares a message with the write that ends it. A backfill carries them, and an entry that
+goes ahead of the backfill (rule 9) takes those of its flow along. A merge carries them too, and gives them new positions.
+
+An exporter polls every card. A complete owner answers with the oldest records that every replica has, and deletes them from all copies once the exporter acknowledges
+their position. The exporter skips positions that it has read, so only its own restart or a merge can repeat a record.

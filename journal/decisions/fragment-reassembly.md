@@ -86,3 +86,24 @@ A spread datagram of n fragments takes n + 2 requests and n replicated results. 
 The fragments at the owner cannot tell a lost fragment from one that waits for a failover. `up` chooses at least 500 ms and three suspicion timeouts, which covers a failed card.
 With exactly three, 1 of 3,000 seeds lost a spread datagram: a one-way cut of a single link took 4.6 suspicion timeouts to resolve. That needs a `suspicion_timeout_ms` above 100. From 250 on,
 `max_hold_ms` is four suspicion timeouts, so such a cut fails unfragmented packets too. The simulator excuses it only with the short timeout, and after such a cut.
+
+## As built in 0.4.0
+
+### Requests and their timeouts
+
+A client decides a datagram that is complete in its own input. If one is incomplete after 2 ms, the client shares it with the
+**datagram's owner**: the owner of a hash of its zone, input group, addresses, protocol and identifier.
+
+1. The client sends each fragment's extent and share of the checksum. The owner holds these requests.
+2. Once the datagram is complete, the owner answers the first fragment's request, and says whether the checksum is right.
+3. That client decides the datagram like any packet, and sends the first fragment's request again, with the verdict.
+4. The owner logs one result for each fragment (rule 18), forgets the datagram, and answers all requests once the replica has the last result.
+
+Until step 4 every fragment has a pending request, or is being decided. A failover or a move sends those requests to the next owner, which rebuilds the
+datagram, so it needs no replica. A re-sent request replaces its earlier attempt. If it finds neither a result nor its datagram, it ends in
+`timeout`, because that attempt may have completed one. It is also a write, so that a later owner has its fence (rule 15). A request that may be as old as `max_hold_ms`
+is redirected before a further fragment joins it, since its client may have given it up. The interface card ends it with `timeout` if it is that old, and otherwise sends it again.
+An incomplete datagram expires seven eighths of `max_hold_ms` after its oldest request reached an interface card. Delayed requests carry that wait, so a move does not restart it. Such a request shares no batch, and so no deadline, with much younger packets.
+
+A client that receives the rest of a shared datagram decides it at once, and withdraws its requests. It releases the verdicts, and shares the
+identifier again, only once the owner has answered them. A TCP header that is split over fragments is reassembled only in such a client, and is otherwise `invalid`.

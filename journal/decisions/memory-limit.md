@@ -70,3 +70,32 @@ Three alternating runs of `table_lookup` on a shared machine, in M lookups/s. Th
 The limit is enforced by waiting, not by refusing. A new connection that has waited 125 ms is admitted, and writes of saved connections never wait, so a resizer that is starved for that long could be overtaken.
 
 The mark bit now shares the byte of the device path, which needs seven bits. That saves an eighth of the attributes and one cache line per access.
+
+## As built in 0.4.0
+
+### Tables
+
+Each copy of a partition has one linear-probing table per address family, so growing, copying or
+dropping a table touches one partition. A slot has 32 bytes: the id and the record's state. IPv6
+remainders are in a parallel array that steady packets do not read, as are the device paths of clients
+that name devices, at one byte per slot.
+
+Below 5% of a card's record limit, its tables grow with their records. From then on the card resizes
+them in the background for the whole limit, at which they are 80% full, so a loaded card does not
+rehash. That takes 40 bytes per IPv4 record and 70 per IPv6 record of the limit. The sizes follow the mix of
+the families and the card's number of partitions, with up to 40% of a core. A table that a card has received from
+another is resized only once the card's records grow.
+
+Both families share one arena, which stays within **84 bytes per record of the limit**, plus 1,800 bytes per copy of a
+partition. Within 3% of that, the card uses up to 75% of a core to shrink tables and to close the gaps between them. Within 1.5%,
+new connections and backfills wait for it. If a repair gives a card more records than its limit, the bound follows the records.
+
+The arena has transparent huge pages, which must be enabled (`madvise` or `always`)
+for full speed. Background threads fault in 16 MiB ahead of need, on the CPUs that the process was started
+with. Within the bound, they also keep a reserve for the card's share of one failed card, at most 8% of its tables. After a
+million packets, a service card faults in 12 MiB of heap for backlogs, and an interface card 48 MiB. A card
+returns memory only when it exits.
+
+A packet treats an [expired](../../docs/connections.md#idle-timeouts) record as absent. A sweep deletes such records within 1 s on a
+small card and 10 s on a large one. While over 1/8 of the records that it finds have expired, it runs faster, with up to
+about 5% of a core.

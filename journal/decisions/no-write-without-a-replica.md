@@ -80,3 +80,20 @@ The steady path is unchanged.
 
 `LastCardTest`: 8 of its 18 cases failed before, and the others guard what must stay answered. The simulator's checker no longer lets a
 rollback restore an earlier state, and 13,000 new seeds passed, 3,500 of them with embedded clients.
+
+## As built in 0.4.0
+
+### The last reachable card
+
+If no card is left for a new replica, a repair leaves the owner alone, until another repair gives the partition a replica. If the card dies first, recovery waits for the suspected card and merges its copy after a `roll_back`. So the last card gives only the verdicts that this older copy would confirm:
+
+| Packet | Result |
+|---|---|
+| It leaves its record's state unchanged, as the data of an open or half-closed connection does | Decided. The idle timer and the acknowledgement numbers advance on the one copy, since a rollback restarts the first and takes the others for lower bounds |
+| It has no record, and creates none | Decided |
+| It would open, advance or close a connection, or give a [flow to port 53](../../docs/connections.md#idle-timeouts) a longer timeout; a `conntrack` change | Refused |
+| Its record has expired, or the policy denies it | Refused, because the end cannot be saved |
+| Its record is closed | Refused, because it may belong to a new connection on that tuple |
+| The last change of its record's state was unacknowledged when the replica was lost | Refused. Writes are [tracked by hash](dirty-records.md), so under heavy load this also hits a few percent of the connections that have had no packet since their last change |
+
+A rollback therefore undoes no packet that got a verdict. It still counts as a loss, once per recovery: a record that had expired or that only an earlier policy denied can return, and a packet that timed out can act.

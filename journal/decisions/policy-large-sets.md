@@ -62,3 +62,16 @@ its leader was killed after 5.5 s. Adding one address took 0.09 s, and `policy s
 - Loading a slightly changed list shifts the chunk boundaries, so most chunks travel again. Boundaries that depend on the
   content would avoid that.
 - Only sets of addresses and ports are chunked. Maps and concatenations stay in the text.
+
+## As built in 0.4.0
+
+### Chunks
+
+A [large set](../../docs/policy.md#large-sets-and-element-changes) is sorted intervals in chunks of at most 32 KiB, each named by its hash. Entries and snapshots hold only these ids, 16 bytes per chunk.
+
+- The leader writes the new chunks to the store before it stages the policy, one at a time and on the connection for snapshots. A failover's entry waits for at most one of them.
+- Service cards fetch them along a binary tree whose root is the leader, and from any other member if that fails. A process sends one chunk per duty cycle.
+- A service card is admitted only once it has the chunks. A suspected card that has missed them applies no activation until it has, so it behaves like any card whose log is behind.
+- The leader deletes unused chunks, on the condition that the log has not advanced. Every 10 s it lists the chunks and writes those that the store has lost.
+
+If the store, every controller and every service card lose a chunk together, no service card can join, so no packet is accepted. After 10 s, `status` reports `policy_sets_lost`. Load the same policy again. To load another one, first remove by force the service cards that are only suspected, or start the cluster with `up --policy`.

@@ -133,3 +133,18 @@ happens, so `policy load` hung for 600 s, and its policy stayed staged: it then 
 | Wait for 10 s, then discard the staged policy by a log entry, and name the cards | Chosen. The controller discards it, not the command, so it also happens after a change of leader |
 
 The wait for unreachable cards after the activation has the same limit. That policy is already active, and the error says so.
+
+## As built in 0.4.0
+
+### Staging, activation and the sweep
+
+A policy is part of the log, so a new owner never has an older policy than its predecessor. A load takes two entries:
+
+1. **Stage.** Service cards compile the text in the background, and keep answering under the active policy. If another load replaces the staged policy, the first command fails.
+2. **Activate**, once every reachable service card is ready for it, and the active policy has been swept.
+
+A policy is **swept** when the owner of each partition has read all its records in the current term, deleted those that the policy denies, and had that acknowledged by every copy. An owner reports this only with a complete copy and, if it has a replica, no unfinished repair. A partition whose holders are all dead needs no sweep. So no later policy or failover revives a denied connection. Planned moves pause while an activation waits only for the sweep, unless a card is draining or a partition is degraded.
+
+The leader remembers a finished sweep, but the log does not. If a partition has no reachable complete copy and the leader has not seen the sweep finish, the next policy waits. After 10 s the controller discards it, and `policy load` fails with the ids of the cards to bring back or remove by force.
+
+`flowring policy load` returns when every card that could still answer has applied the activation or is dead. That includes a suspected owner, until its retired copies are dropped. If a partition has no reachable complete copy for 10 s meanwhile, the command fails and says that the policy is active.

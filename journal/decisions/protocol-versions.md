@@ -68,3 +68,34 @@ None per packet, and none per message: no branch exists until a second version d
 
 A supervisor is neither a member nor a client, so `finalize` does not see it. `restart --rolling` replaces it first. If an operator restarts every card
 with `card restart` instead, the old supervisor's replacements are refused after the finalization, with the reason in their logs, until `restart --rolling` runs.
+
+## As built in 0.4.0
+
+### Versions
+
+`src/wire/protocol_version.h` has two numbers.
+
+| Number | Covers | If two processes differ |
+|---|---|---|
+| Transport version | UDP frames, relay envelopes, shared memory, `MessageHeader`, and the handshakes of links, clients and readers | They refuse each other, so it is frozen. Relays know only this one. |
+| Protocol version | All other messages, records in transit, log entries, settings, and what they mean | A release supports its own and the one before, and uses the **active** one, which is in the log. |
+
+A member states its range when it asks to join, and a client in its hello. Neither is admitted without the active version.
+Clients learn that from their view, and readers from the card list. Interface cards name older clients in their heartbeats.
+`upgrade finalize` commits an entry that activates the next version, once no member or client lacks it.
+A new cluster starts with the newest version. A stopped one keeps its version, unless the release that starts it no longer supports that.
+
+To change a released protocol:
+
+1. Raise `kMaxProtocolVersion`, once per release, and `kMinProtocolVersion` to one below it. The build then fails at each branch for a version that is no longer supported. Delete those, and that version's file in `tests/protocol/layouts/`.
+2. Add types, flags and fields, and change none. Send them only if `state.get_protocol_version() >= since_protocol_version<N>()`. Test that once per message or state change, not per packet.
+   The same holds for new behavior that another process must share, such as policy syntax, and for keys in the files that the previous release reads after a rollback.
+3. Let the receiver tell the formats apart:
+
+   | Data | Its format follows from |
+   |---|---|
+   | A message between members | `get_protocol_version_at(header.ring_version)`. Rule 1 holds it until the receiver has that entry. |
+   | An item of a replication stream | Its `ItemType`. An item can be older than the message that carries it. |
+   | A message of a client or a reader | Its type or a flag. It has no ring version. |
+   | A setting | `first_protocol_version` in its definition. Until then the log omits it, and `settings set` refuses it. |
+4. Run `cmake --build build/release --target update_protocol_layouts`, and the [upgrade test](../../tests/README.md#upgrades) from the previous release.

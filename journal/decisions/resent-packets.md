@@ -102,3 +102,36 @@ The gain of the write path is that of the ring, less the 8 more bytes of each re
 the tuple could already force by alternating SYN and ACK. Re-sent TCP data leaves the steady path. No cluster rate and no failover delay on real processes was measured.
 
 Packet numbers still take 8 bytes per request. A base for each ingress and message with a 16-bit offset would take about 2, and is not built.
+
+## As built in 0.4.0
+
+### Rules 17 and 18
+
+A client sends each packet at once, whatever else of its connection is in flight. Two rules make a second attempt act once and in order.
+
+17. **Verdict order.** The verdicts of one ingress and flow reach the client in submission order, or in one message. So if a packet is re-sent, all later ones of its flow and ingress are too. An owner releases waiting verdicts in the order of the writes that they await, ahead of the replies to later batches. An interface card sends a session's verdicts in the order of their batches, and those of one batch in one message. `refused` and `timeout` have no order.
+18. **Write result.** Every request carries its packet's 64-bit number, which is equal in all attempts and increases on each ingress. A packet's write carries that number, the verdict and the whole record that the packet found, and each copy logs them. An RST that finds a record is a write even if it is ignored, because its verdict depends on numbers that change without one; the last reachable card logs its result locally. A re-sent packet never takes the steady path. Its **next write** is the flow's first logged write by a later packet of its ingress.
+
+| The log has | The re-sent packet |
+|---|---|
+| Its own result | Gets that verdict and changes nothing, whatever has happened to the record since |
+| No result and no next write | Is decided anew. It did not run or only read, and no later verdict of its ingress has arrived |
+| A next write | Changes nothing, and gets the verdict of the record that this write found. It gets `timeout` if it would have changed that record, or needs the rules of a replaced policy |
+| A next write directly after writes of other ingresses | May have run before those. It is held until the second attempt of the next write. From the last held packet to the first, each then takes the latest logged record that it leaves unchanged, and that is not later than its successor's |
+| A gap since its first attempt | Gets `timeout`, unless the missing writes cannot matter: for a lookup, unless it misses a TCP record; for a datagram whose record has not changed since; or for a TCP or SCTP payload that is `established` and changes no state, if its partition has had no order-dependent write since. The record of its next write must give the same verdict |
+
+For example, a datagram reads its record, another client deletes that record, and a second datagram creates it again. Both verdicts are lost. The first datagram would have
+changed what the second one found, so it takes the record before the deletion and is `established`. The second has its result, `new`.
+
+That search assumes that the packet did run. So only the next write's own record is used if the log has a gap, if the packet has waited for `max_hold_ms`, or if the owner had
+refused, timed out or rejected as late any packet within `max_hold_ms` before that write, or an interface card within twice that time.
+
+A card keeps results for twice `max_hold_ms`, and at most one for twelve records of its limit, or 360,000 if that is more. A backfill brings those of the last `max_hold_ms`.
+They count only once it has ended.
+A merge brings none, so an incomplete owner has a gap, which lasts until the merge's end.
+
+A payload's change of state is **order-dependent** if another payload directly before it could have been dropped, or have led to another state. Examples are a pickup, and a server's ACK that
+precedes its SYN-ACK; the ACKs that end a handshake or follow a FIN are not. Each copy keeps the time of its partition's last one, which backfills and merges bring first. A copy that lacks it assumes a recent one.
+
+An acknowledgement number advances without a write, so that of a re-sent segment can apply twice or early, like a duplicate on the wire. That takes another ingress, a refusal or a gap.
+Only an RST reads that number. If one of another ingress has found it since the first attempt, the segment gets `timeout` where it would be dropped or act on the tuple's next connection.

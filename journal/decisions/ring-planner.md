@@ -80,3 +80,105 @@ On 6 + 5 cards, full separation puts the smaller host 10% above the mean in held
 the 5% target but keeps the 15% promise. The alternative loses 9% of all connections when the larger
 host fails, which is worse, so separation is kept up to 10%. On 5 + 4 cards it would force 12.5%,
 which leaves no margin for the planner's tolerance, so balance wins from there.
+
+## As built in 0.4.0
+
+### Token allocation
+
+Tokens are allocated, not random. `plan_tokens` (`src/ring/planner.h`) is a pure function from the
+cards and the current tokens to new tokens. It balances **owned** load (packets) and **held** load
+(owned plus replicated: memory), per unit of weight.
+
+1. A joining card takes one token at a time, each from the arc that best evens out both loads.
+2. A leaving card's arcs are divided among its neighbours and the least loaded cards.
+3. Tokens are shifted, inserted or deleted around any card more than 1.8% above its share, until
+   the plan has moved 3% more than it had to. A card more than 4% above is corrected regardless.
+   Beyond 470 cards the two thresholds are 2.5 and 5.5 partitions.
+
+`compute_placement` (`src/ring/placement.h`) then moves replicas, and never owners, until two rules
+hold for any tokens:
+
+- No card holds more than 13% above its share. Its [record limit](../../docs/configuration.md) allows for that.
+- Two copies share a host only if every card of the other hosts is at that limit.
+
+A card holds only one copy of a partition. So if one card has more than 56.5% of the total weight, the
+others must exceed the limit.
+
+| Input | Effect |
+|---|---|
+| Virtual nodes (default 32) | The target for a card of mean weight. Values below 16 are raised to 16. The target is at most 1,024, and one token per two partitions. Removals leave extra tokens on the other cards. |
+| Weight (default 1) | A card's share is proportional to it; fractions are allowed. A change that leaves every card between 3.6% below and 1.8% above its share moves nothing. |
+
+### Hosts
+
+A host that has more than half of the total weight cannot have all its replicas elsewhere unless
+the other hosts hold more than their share.
+
+| Largest host's share `s` | Example, cards per host | Placement |
+|---|---|---|
+| Up to 50% | 4 + 4, or 3 + 2 + 2 | Every partition is on two hosts. |
+| Up to 55.7% | 5 + 4, or 8 + 7 | Every partition is on two hosts. The smaller hosts' cards hold up to 13% above their shares, and own no more than the others. |
+| Above | 4 + 3, or one host | The smaller hosts' cards hold 13% above their shares. A fraction of `1 - 2.26 (1 - s)` of the partitions, 3% for 4 + 3, has both copies on the large host, and is lost if that host fails. `status` counts them in `same_host_partition_count`. |
+
+### Failure domains
+
+Where hosts name a [rack or site](../../docs/deployment.md#failure-domains), the table above applies to those
+domains. Two copies that must share a domain still go to different hosts, within the same limit. If
+the cards that are up are all in one domain, the table applies to its hosts.
+
+For example, site A has three hosts and site B two, each with two cards. A has 60% of the weight, so B's cards hold 13% above their
+shares, and 9.6% of the partitions have their copies on two hosts of A. `status` counts those in `same_domain_partition_count`, and
+warns with `domain_too_large`. While B is down, every partition is on two hosts of A.
+
+### Failures
+
+A failure does not change the tokens. In each partition of a card that is down, the surviving copy is
+the owner. The new replica is the next card clockwise in another domain, or else on another host, that is less than 10% above
+its new share. The 13% limit and the table above then apply to the cards that are up, which can move other replicas
+too: 5 + 5 and 4 + 3 have every partition on two hosts when they become 5 + 4 and 3 + 3. A replica that has survived does not move to its owner's host.
+
+A repair goes before every planned move. The controller starts no step of a move while a partition
+lacks its second copy, unless the number of such partitions has not changed for 2 s. Cards request
+and send repairs before the planned copies that are already open.
+
+The planner spreads each card's replicas so that one failure leaves every card within 15% of the
+new mean. There are three known exceptions, all in owned load:
+
+- Host separation can force up to 17% in a small cluster with unequal weights.
+- With 16 virtual nodes, four cards on three hosts have reached 15.3%.
+- When a whole host or domain fails, only held load is bounded. A card can then own half as much again as the mean.
+
+### Measured balance
+
+`build/release/bench/ring_balance 7` grows a cluster one card at a time, makes 300 random changes,
+and shrinks it again, with hosts as equal as possible. Percentages are the fullest card above the
+mean, at the worst step. Movement is the fraction of partitions whose owner changes, in units of one
+card's share; the minimum for copies is 2. The excess held load on two hosts comes from host
+separation. Times are from one core of a busy, shared 32-vCPU x86-64 virtual machine.
+
+| Cards | Hosts | Virtual nodes | Owned | Held | One down, owned | One down, held | Add moves | Removal moves | Copies, median | Tokens per card | Plan ms, median (max) |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| 3-8 | 1 | 32 | 1.5% | 1.8% | 12.6% | 10.0% | 0.99-1.00 | 1.01 | 2.00 | 31-40 | 2.9 (6) |
+| 3-48 | 1 | 32 | 2.5% | 1.8% | 11.1% | 10.0% | 0.99-1.04 | 1.04 | 2.10 | 32-56 | 6.6 (21) |
+| 3-48 | 2 | 32 | 4.0% | 13.0% | 14.5% | 14.3% | 0.97-1.04 | 1.04 | 2.26 | 32-65 | 9.7 (67) |
+| 3-48 | 3 | 32 | 2.8% | 3.9% | 13.8% | 13.0% | 0.99-1.04 | 1.05 | 2.27 | 32-65 | 9.1 (39) |
+| 3-48 | 6 | 32 | 2.7% | 1.8% | 11.5% | 10.0% | 0.97-1.04 | 1.02 | 2.17 | 32-58 | 8.3 (26) |
+| 3-48 | 1 | 1 | 4.0% | 3.9% | 12.7% | 10.0% | 0.98-1.11 | 1.08 | 2.60 | 16-38 | 11.4 (98) |
+| 3-48 | 6 | 128 | 1.3% | 1.8% | 10.2% | 10.0% | 0.99-0.99 | 1.01 | 2.08 | 119-176 | 16.2 (23) |
+| 48-200 | 25 | 32 | 3.0% | 1.9% | 10.4% | 10.0% | 0.98-1.05 | 1.05 | 2.15 | 32-66 | 10.7 (31) |
+| 200-1000 | 125 | 32 | 4.1% | 3.3% | 11.2% | 8.2% | 0.96-1.06 | 1.07 | 2.09 | 32-73 | 14.5 (126) |
+
+| New ring, cards | Hosts | Owned | Held | One down, owned | Plan ms |
+|---|---|---|---|---|---|
+| 3 | 1 | 0.0% | 0.0% | 0.0% | 0.0 |
+| 8 | 2 | 0.0% | 0.0% | 9.4% | 0.1 |
+| 48 | 6 | 0.4% | 0.3% | 4.4% | 0.4 |
+| 1000 | 1 | 3.8% | 1.5% | 8.2% | 20.3 |
+| 1000 | 125 | 3.8% | 1.5% | 8.2% | 18.8 |
+
+| Partitions, 3 to 8 cards | Plan microseconds, median |
+|---|---|
+| 4 | 12 |
+| 16 | 13 |
+| 64 | 146 |
+| 256 | 373 |

@@ -134,3 +134,16 @@ A first packet takes about 330 ns on its two cards, against 60 to 170. The share
 - **Instructions.** The target needs 210 ns, which leaves 110 for the other 230. No line has over 2% of the owner's instructions. Counters that are updated once for each group, and a classifier that
   takes a whole group, might remove a quarter of them (an estimate), but would be a second version of each append.
 - **The first IPv6 datagram** still waits for its remainder in a hash table and then takes the general path. It is 3% of the requests that leave the steady path in `mobile`, and about a sixth of their time.
+
+## As built in 0.4.0
+
+On the owner, a request takes the first of three paths that can answer it:
+
+| Path | Requests | Reads |
+|---|---|---|
+| Steady | Data of an established connection whose last write is acknowledged | The slot |
+| Short | Other TCP segments and datagrams, such as a SYN, FIN or first reply, on a partition with one complete replica | Also one cache line of the partition |
+| General | All others, such as a re-sent packet, an expired record, or a partition that is being copied | The whole partition |
+
+The short path decides a TCP segment with a record from a table of transitions, without decrypting its key. It needs the key if a rule can match established packets
+before `ct state established accept`. For five minutes after a timeout changes, packets with a record take the general path instead.

@@ -33,3 +33,19 @@ one. This was found by reading, and `restarted_cards_cause_no_early_takeover_on_
 
 An old store remains a matter of timing: an entry is lost if every process that has it stays unreachable
 during the wait. Closing that would need a synced file write for each entry, on the failover's path.
+
+## As built in 0.4.0
+
+### A store that lost data
+
+Heartbeats carry the card's ring version and history hash. A controller appends nothing while a process that it hears is ahead of it: it fetches the missing entries from that process and writes a snapshot back to the store. After a restart it waits for all cards, or for half of them and `heartbeat_timeout_ms`.
+
+A controller that has seen the cluster start records that outside the store, in the file `started-generation` of its `data_directory`. It never starts that cluster again: with an empty store it logs a warning and waits for a card that has the log, however long that takes. If every card has stopped too, run `down` and `up`, or raise `start_generation`. A controller that has lost its whole `data_directory` waits likewise, until `init`. Only on loopback does it create a new cluster, if it hears no card with a log within `start_delay_ms`.
+
+A controller verifies each entry, snapshot and chunk that it reads, and the leader reads each stored chunk once. **A corrupt store counts as one that lost data**: the controller logs an error and restores it, and keeps a corrupt SQLite file as `metadata.db.corrupt`. If no running process has the log, the cluster does not start and the store stays as it is. Restore a backup after deleting `metadata.db-wal` and `metadata.db-shm`, or delete the store and load the policy and settings again. A snapshot that an earlier release saved has no checksum until the next one replaces it.
+
+An embedded client outlives `down`, so its log may be that of a cluster that you have given up. A controller takes from it only later entries of the start that its own log has, and so never restores an empty store from a client. The leader tells a client with a longer log of another start to join again.
+
+An entry can be lost only if the store lost it and every process that has it stays unreachable during that wait. A card that returns with a different history at a recent version is told to exit.
+
+If no controller leads because too many cards are gone for good, remove them by force. They then no longer count.

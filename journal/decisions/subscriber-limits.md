@@ -191,3 +191,20 @@ No subscriber was denied early. In the first row, a card's busy time fell from 3
 A load still makes the reports wait for a whole recount. The excess of 122 at 50 a second puts that at 1.2 s per million connections. By the same figure, the periodic lookups would fill the CPU share at about 6 M connections, which was not measured.
 
 Under a policy with a count, each write gains a virtual call. While a subscriber is tracked, one that may end a flow also decrypts its key and hashes the subscriber. Neither was timed. Other policies and the steady path are unchanged.
+
+## As built in 0.4.0
+
+### Alerts, polls and directives
+
+A subscriber's connections are spread over all cards. While it stays within each card's share of a [limit](../../docs/policy.md#connection-and-rate-limits), no message is sent. Otherwise:
+
+1. A card **alerts** the subscriber's aggregator, the owner of one of 64 fixed partitions.
+2. The aggregator **polls** all reachable cards.
+3. Each card **reports** its packets since its last report, or the subscriber's open connections. It looks up only those that are new or may have ended, and the others every 5 to 10 s. It omits the partitions whose term is later than the poll's ring version, so no connection counts twice.
+4. The aggregator answers each report with a **directive**: the headroom, whose share a card may use before its next alert, and for how long which fraction of the packets passes.
+
+Polls repeat every 100 ms, or 50 ms for a rate, while the subscriber is limited. A directive's duration counts from the card's own report, and ends 250 ms after the
+subscriber was last over its limit, so no delay or pause extends it. A [rate debt](../../docs/policy.md#connection-and-rate-limits), sent as a negative headroom, lasts longer. Nothing is replicated: a card whose poll is overdue alerts the aggregator's successor.
+
+A limit's decision is not reproducible. A re-sent packet with a result gets that verdict (rule 18), and takes no second token. One that would open a connection never takes a
+position before other ingresses' writes, since a limit may have dropped it.

@@ -1,4 +1,4 @@
-"""Expected failures for the bugs that README.md lists under "Known issues"."""
+"""Expected failures for the bugs that docs/known-issues.md lists."""
 
 import pytest
 

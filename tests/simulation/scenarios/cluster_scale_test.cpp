@@ -71,7 +71,7 @@ TEST(ClusterScaleTest, twelve_cards_grow_and_survive_a_host_crash) {
   grow_cluster_and_crash_host(12, 4, 1000);
 }
 
-// Disabled for its memory and time; docs/testing.md has the command.
+// Disabled for its memory and time; tests/README.md has the command.
 TEST(ClusterScaleTest, DISABLED_thousand_cards_grow_and_survive_a_host_crash) {
   grow_cluster_and_crash_host(999, 50, 30'000);
 }

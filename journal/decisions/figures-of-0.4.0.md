@@ -1,0 +1,68 @@
+# Figures of development builds of 0.4.0
+
+[performance.md](../../docs/performance.md) has the layouts and the current figures.
+
+## Against 0.2.0
+
+00c12bce and 0.2.0 (09ed483), the fastest earlier release, ran alternately on an otherwise idle AMD EPYC guest with 32 cores. No verdict was wrong.
+A run with * refused or timed out packets, so it does not count; the ratio is that of the medians of the others.
+
+| `bench/run.py` | 0.2.0 | 00c12bce | Ratio | Target |
+|---|---|---|---|---|
+| `T14 --service-cards 21 --embedded 9 --warm-up 5 --duration 5`, M packets/s | 164*, 178, 189 | 198, 197, 245* | 1.08 | 1.5: **missed** |
+| `T2 --warm-up 4 --duration 5` with 2 M new connections a second, M packets/s | 96, 116, 125 | 121, 126, 143 | 1.09 | 1.3: **missed** |
+| Its p99, ms | 3.2, 3.1, 3.3 | 2.9, 3.1, 2.9 | | |
+| `compare`: short TCP connections, M/s | 3.6, 4.3, 4.6 | 4.1, 4.5, 4.8 | 1.05 | 1.6: **missed** |
+| The frame API, M frames/s on one core | 24.9, 24.8, 24.8 | 51.9, 53.0, 56.3 | 2.1 | 2: met |
+
+The first two have 150 M connections. `bench/run.py time-breakdown` also adds a card, kills another, and probes every connection. It reports when the cards finish each phase, and
+[what they spend their time on](time-breakdown.md). It needs root and `perf`.
+
+These are of e26a5139 with [faster creations](first-packet-branches.md), on another such guest:
+
+| `bench/run.py` | 0.2.0 | This version | Ratio | Target |
+|---|---|---|---|---|
+| `compare`: first packets, M/s | 20.6, 21.0, 19.6, 21.8, 20.8 | 19.4, 18.1, 20.5, 20.8, 19.1 | 0.93 | 1.6: **missed** |
+| `T14` with 32 M connections, M packets/s | 240, 238, 230 | 261, 240, 258 | 1.08 | 1.5: **missed** |
+| [`T1-search`](main-number.md#against-09ed483) with 5 M connections, M verdicts/s per card core within a p99 of 50 µs | 0.072 | 0.07, one step unfinished | 0.9 to 1 | 3 M: **missed** |
+| The same, `--embedded` | 0.375 | 0.265 | 0.71 | 5 M: **missed** |
+| The dedicated p50 and p99 at 42 M packets/s, µs. The echo's p99 was 13 to 25 | 18, 108 | 19, 102 | | |
+
+With the flood protection, limits and flow log built in but unused, df420dc4 gave 227, 217 and 196 M packets/s in the full-size `T14` above, and 116, 143 and 118 in `T2`, with nothing refused or timed out.
+That is [0.90 to 1.03 times](feature-costs-at-full-size.md) the medians without them, within the runs' spread.
+
+## Membership changes and failures
+
+`bench/run.py T6-T7 --roles service --layout LAYOUT` runs with default settings and SQLite, at 70% of the cluster's own peak. These are single runs of development builds of this version, on AMD EPYC guests,
+with **three or four events of each kind in place of the target's 20.** A cell has the worst and the median delay in ms, from a packet's due time. Nothing was lost or refused.
+
+| Event of a service card | Limit | Chassis | Dedicated | Embedded, 21 + 9 |
+|---|---|---|---|---|
+| The load, M packets/s | | 108 | 127 | 131 |
+| None | | 10, 6 | 4, 2 | 81, 3 |
+| It is added | 50 | 32, 15 | 10, 6 | 39, 31 |
+| It is removed | 50 | 30, 30 | 9, 7 | 45, 12 |
+| It crashes | 25 | **26**, 20 | **109**, 23 | **116, 26** |
+| It pauses | 50 | 35, 34 | **81**, 32 | **157, 153** |
+| It returns | 50 | 25, 14 | 7, 5 | 32, 15 |
+| Until there are two copies again, s | 2 | 1.8 | 1.4 | **2.2** |
+| The longest move, s | 5 | 2.5 | 3.3 | 5.0 |
+| In a closed loop: a repair's share of the survivors' peak | 90% | 96% | 90% | **84%** |
+
+In each long delay, one survivor was saturated, for example by a slow virtual CPU ([traces](failover-at-peak.md)). Another embedded run, at 157 M packets/s, reached 641 ms.
+Copies yield to packets, so on a saturated chassis an addition takes 6 s, and a return 9 s.
+
+`--layout large` held 505 M records through an addition of 19 s and a repair of 4 s, in a closed loop of 108 M packets/s, which is 63% of the rate with 150 M. It
+[refused connections while it opened them](opening-timeouts.md), so it does not count.
+
+## Floods
+
+`bench/run.py T9 --duration 20 --warm-up 5 --variant-duration 10 --flood-kind spoofed repeated spoofed+kill` adds 2,000 real clients of the
+flooded servers a second. One run on an idle 32-vCPU EPYC guest, at 84 M packets/s:
+
+| Flood | Clients connected within 3 s (target: 99%) | p99 of saved packets, and before the flood (target: at most twice) |
+|---|---|---|
+| Spoofed, 5 M/s | 100% | 2.5 ms, 1.6 ms |
+| Spoofed, 10 M/s | 100% | 3.0 ms, 1.3 ms |
+| Spoofed, 10 M/s, a card killed | 99.8% | 104 ms, 1.0 ms |
+| Repeated, 10 M/s, its first 10 s | 86% | 18.6 ms, 0.9 ms |
