@@ -21,7 +21,8 @@ from random_flows import (
 )
 from replay_client import DENIED, parse_verdicts, replay_packets
 from synthetic_packets import (
-    ACK, FIN, RST, SYN, TCP, Direction, insert_authentication_header, pack_capture, pack_icmp,
+    ACK, AH, FIN, RST, SYN, TCP, Direction, insert_authentication_header, insert_checksum,
+    pack_capture, pack_icmp,
 )
 from test_devices import ESTABLISHED_RULE, load_rules
 
@@ -29,6 +30,8 @@ requires_kernel = pytest.mark.skipif(
     os.geteuid() != 0 or not os.path.exists("/dev/net/tun"),
     reason="kernel_verdicts.py requires root and /dev/net/tun",
 )
+UDP_LITE, EXPERIMENTAL_PROTOCOL = 136, 254
+PROBE_FLOW = Direction("2001:db8:1::1", "2001:db8:2::2")
 # The table exists only until the oracle's process, and with it the network namespace, ends.
 ORACLE_WITH_LISTING = """
 import subprocess, sys, kernel_verdicts
@@ -79,9 +82,23 @@ def test_captures_get_the_kernel_verdicts(conformance_directory, start_cluster, 
         cluster.run("down")
 
 
+def replace_udp_lite(packet):
+    """Gives a UDP-Lite packet a protocol number that no kernel has a tracker for."""
+    is_ipv6 = packet[0] >> 4 == 6
+    offset = 9 if not is_ipv6 else 40 if packet[6] == AH else 6
+    if packet[offset] != UDP_LITE:
+        return packet
+    packet = packet[:offset] + bytes([EXPERIMENTAL_PROTOCOL]) + packet[offset + 1:]
+    return packet if is_ipv6 else insert_checksum(packet[:20], 10) + packet[20:]
+
+
 @pytest.fixture
 def run_kernel(conformance_directory, tmp_path):
-    """Returns a function that gives the kernel's verdicts and its final listing."""
+    """Returns a function that gives the kernel's verdicts and its final listing.
+
+    Linux 7.3 and Flowring track UDP-Lite by its addresses. A kernel that has a tracker for it, like
+    6.18, gets those packets with another protocol number.
+    """
 
     def run(packets, policy):
         capture = tmp_path / "kernel.pcap"
@@ -93,7 +110,21 @@ def run_kernel(conformance_directory, tmp_path):
         assert result.returncode == 0, result.stderr
         return result.stdout, result.stderr
 
+    probe = PROBE_FLOW.build_ip(UDP_LITE, bytes(8))  # Its checksum of 0 is illegal.
+    if "invalid" in run([probe], conformance_directory / "allow_all_new.nft")[0]:
+        return lambda packets, policy: run(list(map(replace_udp_lite, packets)), policy)
     return run
+
+
+@pytest.fixture
+def kernel_ends_connection_without_ah(conformance_directory, run_kernel):
+    """Linux 7.3 and Flowring do so if its client opened it with the header. Linux 6.18 does not."""
+    query, reply = PROBE_FLOW.build_udp(), PROBE_FLOW.get_reverse().build_udp()
+    packets = [insert_authentication_header(query), reply, query]
+    output = run_kernel(packets, conformance_directory / "allow_all_new.nft")[0]
+    states = [line.split("\t")[2] for line in output.splitlines()]
+    assert states[:2] == ["new", "established"]
+    return states[2] == "new"
 
 
 def generate_flows(random, generators):
@@ -151,7 +182,9 @@ def has_unusual_tcp_flags(ipv6_packet):
      "meta l4proto { tcp, sctp, icmpv6 } accept"),
     (ESTABLISHED_RULE, "ct state invalid drop", "accept"),
 ], ids=["denied", "required", "by_state", "optional"])
-def test_authentication_headers_get_the_kernel_verdicts(cluster, run_kernel, rules):
+def test_authentication_headers_get_the_kernel_verdicts(
+    cluster, run_kernel, kernel_ends_connection_without_ah, rules
+):
     policy = load_rules(cluster, *rules)
     disable_expiry(cluster)
     random = Random(4)
@@ -165,9 +198,14 @@ def test_authentication_headers_get_the_kernel_verdicts(cluster, run_kernel, rul
             is_uniform = generator is generate_bad_lengths or (
                 flow[0][6] == SCTP and any("l4proto" in rule for rule in rules))
             probability = 1 if is_uniform else random.choice([0.3, 0.7, 0.9, 1])
-            packets += [insert_authentication_header(packet)
-                        if random.random() < probability or has_unusual_tcp_flags(packet)
-                        else packet for packet in flow]
+            always_authenticated_sources = set()
+            for packet in flow:
+                source = packet[8:24]
+                has_header = (random.random() < probability or has_unusual_tcp_flags(packet)
+                              or source in always_authenticated_sources)
+                packets.append(insert_authentication_header(packet) if has_header else packet)
+                if has_header and not kernel_ends_connection_without_ah:
+                    always_authenticated_sources.add(source)
     kernel_output = run_kernel(packets, policy)[0]
     assert not find_differences(kernel_output, replay_packets(cluster, packets))
 
