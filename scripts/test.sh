@@ -16,7 +16,9 @@ fi
 scripts/install_packages.sh build test
 configure_preset release
 build_targets release all
-run_ctest release
+exit_status=0
+run_ctest release || exit_status=1
 # Debian's python3-pytest is installed for this interpreter, which may not be first in PATH.
-/usr/bin/python3 -m pytest --quiet tests/audit
-/usr/bin/python3 -m pytest tests/cluster "${pytest_options[@]}" "$@"
+/usr/bin/python3 -m pytest --quiet tests/audit || exit_status=1
+/usr/bin/python3 -m pytest tests/cluster "${pytest_options[@]}" "$@" || exit_status=1
+exit "$exit_status"
