@@ -43,7 +43,7 @@ MUTATIONS = {
     "flow_log_output_commit": Edit(
         "service/flow_log/flow_log_server.cpp",
         "replicator_.find_lagging_peer(partition, last_write_number) == kNoPeer", "true"),
-    "flow_log_unsaved_entry": Edit(
+    "flow_log_early_write": Edit(
         "service/flow_log/flow_log.cpp", "has_same_endpoints(record.summary, summary)",
         "has_same_endpoints(record.summary, summary) && false"),
     "flow_log_atomic_end": Edit(

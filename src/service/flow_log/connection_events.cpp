@@ -59,8 +59,8 @@ void ConnectionEvents::observe_write(const PartitionHeader& header, bool is_ipv6
   if (next_observer_ != nullptr) {
     next_observer_->observe_write(header, is_ipv6, slot, value, is_new_record, now);
   }
-  if (header.is_repairing && !replicator_.has_saved_state(header, slot)) [[unlikely]] {
-    report_unsaved_entry(store_.get_partition(header), is_ipv6, slot);
+  if (header.is_repairing) [[unlikely]] {
+    report_early_write(store_.get_partition(header), is_ipv6, slot);
   }
   // Saves the flow log from loading the partition and decrypting the key for most writes.
   const bool may_end = slot.value.is_live() && (is_new_record || !value.is_live());
@@ -72,14 +72,14 @@ void ConnectionEvents::observe_write(const PartitionHeader& header, bool is_ipv6
   }
 }
 
-void ConnectionEvents::report_unsaved_entry(Partition& partition, bool is_ipv6,
-                                            const Slot& slot) const {
+void ConnectionEvents::report_early_write(Partition& partition, bool is_ipv6,
+                                          const Slot& slot) const {
   const RecordTable& table = partition.get_table(is_ipv6);
   if (!partition.is_backfill_sent() && !table.is_marked(slot)) {
     const RecordSummary summary = table.read_entry(
         slot, [&](const auto& entry) { return summarize_record(entry, *rules_.timeouts); });
     for (const auto& entry : listeners_) {
-      entry.first->handle_unsaved_entry(partition, summary);
+      entry.first->handle_early_write(partition, summary);
     }
   }
 }

@@ -28,9 +28,9 @@ class ConnectionEvents final : private WriteObserver {
    public:
     /// Runs before the write is stored and replicated. It must not change any table.
     virtual void handle_event(const ConnectionEvent& event, TimePoint now) = 0;
-    /// Runs before a write takes an entry to the new replica of a repair, ahead of its backfill
-    /// (rule 9), if no other card may have the entry. Only the tuple of `summary` is valid.
-    virtual void handle_unsaved_entry(Partition& /*partition*/, const RecordSummary& /*summary*/) {}
+    /// Runs before the first write of a key to the new replica of a repair, if that write precedes
+    /// the backfill (rule 9). Only the tuple of `summary` is valid.
+    virtual void handle_early_write(Partition& /*partition*/, const RecordSummary& /*summary*/) {}
 
    protected:
     ~Listener() = default;
@@ -48,7 +48,7 @@ class ConnectionEvents final : private WriteObserver {
   void update_subscription();
   void observe_write(const PartitionHeader& header, bool is_ipv6, const Slot& slot,
                      const RecordValue& value, bool is_new_record, TimePoint now) override;
-  void report_unsaved_entry(Partition& partition, bool is_ipv6, const Slot& slot) const;
+  void report_early_write(Partition& partition, bool is_ipv6, const Slot& slot) const;
   template <typename Address>
   void publish_events(Partition& partition, const Slot& slot, const Entry<Address>& previous,
                       const RecordValue& value, bool is_new_record, TimePoint now) const;

@@ -90,9 +90,9 @@ void FlowLog::handle_event(const ConnectionEvent& event, TimePoint now) {
   add_connection(event.partition, event.table, event.slot, event.summary, event.end_reason, now);
 }
 
-/// The entry may have replaced a connection whose record only this card has. A later merge can omit
-/// this card's copy, so the new replica must not get the entry without that record.
-void FlowLog::handle_unsaved_entry(Partition& partition, const RecordSummary& summary) {
+/// The entry overrides the key's earlier connections in every copy that the new replica may merge.
+/// That merge can omit all copies that have their records, so those must precede the entry.
+void FlowLog::handle_early_write(Partition& partition, const RecordSummary& summary) {
   const FlowLogIndex index = get_log_index(partition.get_id(), FlowLogKind::kConnections);
   for (const ExporterLog& exporter : exporters_) {
     if (const ExporterLog::LiveLog* live = exporter.find_live_log(index)) {

@@ -47,7 +47,7 @@ class FlowLog final : private ConnectionEvents::Listener {
 
  private:
   void handle_event(const ConnectionEvent& event, TimePoint now) override;
-  void handle_unsaved_entry(Partition& partition, const RecordSummary& summary) override;
+  void handle_early_write(Partition& partition, const RecordSummary& summary) override;
   void add_record(PartitionHeader& header, FlowRecord& record, TimePoint now);
   bool admit_background_item(const PartitionHeader& header);
   bool has_room(const ExporterLog& exporter, FlowLogIndex index, const FlowRecord& record) const;

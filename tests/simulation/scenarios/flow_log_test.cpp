@@ -89,6 +89,31 @@ TEST_F(FlowLogTest, record_precedes_a_resent_deletion_to_the_new_replica) {
   EXPECT_EQ(count_exported_records(), 1);
 }
 
+/// The parameter says whether a SYN follows the deletion, so that B has a record instead of no
+/// entry.
+class LaggingThirdCopyTest : public FlowLogTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(LaggingThirdCopyTest, record_precedes_an_entry_that_overrides_the_merged_copy) {
+  open_connection();
+  add_complete_replica(c_);
+  cut_data(a_, c_);
+  const std::uint32_t deletion = submit_packet(kDelete);
+  if (GetParam()) {
+    submit_packet(kSyn);
+  }
+  cut_data(d_, b_);  // The request for the backfill does not arrive.
+  commit_repair(a_, d_);
+  ASSERT_EQ(get_assignment().owner.holder, b_.node_id);
+  EXPECT_TRUE(stays_pending(deletion));
+  cut_data(a_, d_);  // D merges only the copy of C, which still has the connection.
+  crash_and_repair(b_, e_);
+  start_exporter();
+  EXPECT_EQ(count_exported_records(), 1);
+  EXPECT_TRUE(has_complete_copy(d_));
+}
+
+INSTANTIATE_TEST_SUITE_P(Reuse, LaggingThirdCopyTest, testing::Bool());
+
 TEST_F(FlowLogTest, lost_records_are_counted_exactly_across_a_failover) {
   commit_entry([&](EntryBuilder& builder) {
     builder.set_settings(
