@@ -8,6 +8,7 @@
 #include "base/partition.h"
 #include "flowring/descriptor.h"
 #include "flowring/verdict.h"
+#include "wire/node.h"
 
 namespace flowring::simulation {
 
@@ -57,6 +58,14 @@ struct Operation {
   bool is_decided() const { return verdict && get_action(*verdict) <= Action::kDrop; }
 };
 
+/// The time that one item with a flow's entry spent in a replication stream.
+struct Transit {
+  NodeId sender = kNoNode;
+  NodeId receiver = kNoNode;
+  TimePoint start_time;
+  TimePoint end_time;
+};
+
 /// One key and its history.
 struct Flow {
   FlowType type = FlowType::kTcp;
@@ -70,6 +79,8 @@ struct Flow {
   std::vector<Operation> operations = {};
   /// Indexes of the operations without a verdict.
   std::vector<std::uint32_t> pending_indexes = {};
+  /// In order of `end_time`.
+  std::vector<Transit> transits = {};
 
   /// Returns a packet that reads the record without changing it.
   Packet make_lookup() const { return {PacketKind::kRelatedLookup}; }

@@ -17,6 +17,9 @@ Duration get_timer_tolerance(Duration timeout) { return timeout / 200 + 1ms; }
 /// A pass of the expiry sweep takes about 1 s, and can miss an entry that moves in its table.
 constexpr Duration kMaxSweepDelay = 2500ms;
 
+/// A sender truncates its clock to milliseconds, and then rounds an idle age down by another one.
+constexpr Duration kMaxAgeRounding = 2ms;
+
 /// One way in which the history so far may have happened.
 struct Candidate {
   ConnectionModel model;
@@ -157,16 +160,31 @@ class Checker {
     return idle_start < step.start_time - lifetime - get_timer_tolerance(lifetime);
   }
 
-  /// An idle age does not advance while a copy, or the write of a re-sent packet, is in a stream.
+  /// An idle age does not advance in a stream. Returns the longest time from `begin` that the entry
+  /// spent in streams on one path to a card that owned the partition by `end`.
   Duration get_max_transit_time(TimePoint begin, TimePoint end) const {
-    Duration total = context_.partition.copying.sum_overlap(begin, end);
-    for (const Step& step : steps_) {
-      if (step.is_resent) {
-        total += std::max(std::min(end, step.effect_end_time) - std::max(begin, step.start_time),
-                          Duration());
+    std::vector<std::pair<const Transit*, Duration>> path_totals;
+    Duration max_total{};
+    for (const Transit& transit : flow_.transits) {
+      if (transit.end_time <= begin || transit.start_time >= end) {
+        continue;
+      }
+      Duration total{};
+      for (const auto& [earlier, earlier_total] : path_totals) {
+        if (earlier->receiver == transit.sender && earlier->start_time <= transit.start_time) {
+          total = std::max(total, earlier_total);
+        }
+      }
+      total +=
+          std::min(transit.end_time, end) - std::max(transit.start_time, begin) + kMaxAgeRounding;
+      path_totals.emplace_back(&transit, total);
+      const auto owner = context_.partition.owners.find(transit.receiver);
+      if (owner != context_.partition.owners.end() &&
+          owner->second.has_overlap(transit.start_time, end)) {
+        max_total = std::max(max_total, total);
       }
     }
-    return total;
+    return max_total;
   }
 
   void activate_step(Step& step) {

@@ -101,7 +101,10 @@ void LogMonitor::handle_assignment(PartitionId id, const Assignment& previous,
   }
   const TimePoint now = environment_.get_time();
   PartitionTimeline& timeline = timelines_[id];
-  timeline.copying.set_condition(!is_settled(current), now);
+  if (current.owner.holder != previous.owner.holder) {
+    timeline.owners[previous.owner.holder].set_condition(false, now);
+    timeline.owners[current.owner.holder].set_condition(true, now);
+  }
   timeline.old_copies.set_condition(
       current.backup.holder != kNoNode || !current.retired_copies.empty(), now);
   if (is_settled(current)) {

@@ -1,9 +1,11 @@
 #pragma once
 
 #include <algorithm>
+#include <map>
 #include <vector>
 
 #include "base/clock.h"
+#include "wire/node.h"
 
 namespace flowring::simulation {
 
@@ -32,14 +34,6 @@ class Periods {
   bool has_gap(TimePoint begin, TimePoint end) const {
     return std::max(begin, find_last_end(begin)) < end;
   }
-  /// Returns for how long the condition held between `begin` and `end`.
-  Duration sum_overlap(TimePoint begin, TimePoint end) const {
-    Duration total{};
-    for (const Period& period : periods_) {
-      total += std::max(std::min(end, period.end) - std::max(begin, period.begin), Duration());
-    }
-    return total;
-  }
 
  private:
   struct Period {
@@ -53,8 +47,8 @@ class Periods {
 /// When the protocol's documented exceptions applied to a partition. Each period lasts until the
 /// log again shows only complete copies, at least two, and no open transfer.
 struct PartitionTimeline {
-  /// From any change of the assignment: records may be in a stream.
-  Periods copying;
+  /// While each card is the assigned owner.
+  std::map<NodeId, Periods> owners;
   /// From a repair or a transfer: the expiry sweep may miss the partition.
   Periods handoffs;
   /// From a repair: an idle timer may restart, and an acknowledgement number may be lost.

@@ -61,6 +61,10 @@ Clients::Clients(Cluster& cluster)
     refusal_monitor.observe_message(sender.address.port, receiver.address.port, message,
                                     environment_.get_time());
   };
+  cluster.network.observe_attempt = [this](NodeId sender, NodeId receiver,
+                                           std::initializer_list<ByteSpan> parts) {
+    transit_monitor_.observe_attempt(sender, receiver, parts, environment_.get_time());
+  };
 }
 
 Clients::~Clients() = default;
@@ -114,7 +118,8 @@ Flow& Clients::add_flow(Flow flow) {
   const FlowId id = visit_request(flow, [](const auto& request) { return request.id; });
   flow.partition = get_partition(id.get_hash(), partition_count_);
   refusal_monitor.add_flow(id, flow.index);
-  return flows_.emplace_back(std::move(flow));
+  transit_monitor_.add_flow(id, flows_.emplace_back(std::move(flow)));
+  return flows_.back();
 }
 
 std::uint32_t Clients::submit_packet(Flow& flow, const Packet& packet, std::uint32_t ingress_id) {

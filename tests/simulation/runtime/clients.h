@@ -4,6 +4,7 @@
 #include "packet/packet_parser.h"
 #include "simulation/checks/history.h"
 #include "simulation/checks/refusal_monitor.h"
+#include "simulation/checks/transit_monitor.h"
 #include "simulation/runtime/cluster.h"
 
 namespace flowring::simulation {
@@ -65,6 +66,7 @@ class Clients {
   std::uint32_t partition_count_;
   std::vector<std::unique_ptr<ClientProcess>> processes_;
   std::deque<Flow> flows_;
+  TransitMonitor transit_monitor_;
   std::size_t pending_count_ = 0;
   /// By the packet ids of submit_unrecorded_packet().
   std::map<std::uint64_t, std::function<void(Verdict)>> verdict_handlers_;

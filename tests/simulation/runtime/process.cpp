@@ -127,6 +127,7 @@ void Process::discover_peer(const NodeAddress& peer_address) {
 }
 
 bool Process::send_message(NodeId peer, Channel channel, std::initializer_list<ByteSpan> parts) {
+  network_.observe_attempt(node_id, peer, parts);
   auto found = links_.find(peer);
   if (found == links_.end()) {
     if (!addressed_peers_.contains(peer)) {

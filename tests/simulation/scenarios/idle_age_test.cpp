@@ -57,6 +57,28 @@ TEST_F(IdleAgeTest, repair_keeps_an_idle_age_of_an_eighth_of_the_timeout) {
   expect_expiry_at(expiry);
 }
 
+using DelayedAgeTest = Scenario;
+
+TEST_F(DelayedAgeTest, moved_record_expires_late_by_the_transit_of_its_idle_age) {
+  constexpr Duration kTransitTime = 80ms;
+  open_connection();
+  const TimePoint expiry = environment_.get_time() + get_lifetime(&Timeouts::tcp_established_ms);
+  environment_.run_for(10ms);
+  add_complete_replica(c_);
+  const Network::CutId cut = cut_data(a_, c_);
+  ASSERT_TRUE(environment_.run_until([&] { return get_record(a_).has_exact_age(); }, 1300ms));
+  environment_.run_for(kTransitTime);
+  network_.remove_cut(cut);
+  environment_.run_for(10ms);
+  commit_step(StepKind::kTransfer, c_);
+  environment_.run_for(10ms);
+  commit_step(StepKind::kFinishTransfer, c_);
+  environment_.run_for(expiry + kTransitTime - 20ms - environment_.get_time());
+  EXPECT_EQ(decide_packet(kLookup), kAcceptEstablished);
+  environment_.run_for(40ms);
+  EXPECT_EQ(decide_packet(kLookup), kDropUnknown);
+}
+
 TEST_F(IdleAgeTest, recovery_from_a_retired_copy_keeps_the_idle_age) {
   const TimePoint expiry = open_idle_connection(kMarkingTime);
   b_.crash_process(false);

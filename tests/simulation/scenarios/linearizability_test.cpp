@@ -99,9 +99,25 @@ TEST_F(LinearizabilityTest, record_outlives_its_timeout_only_after_a_repair) {
 TEST_F(LinearizabilityTest, copy_prolongs_a_record_only_until_the_last_handoff) {
   add_operation(kSyn, kAcceptNew, 10ms);
   add_operation(kLookup, kAcceptEstablished, 770ms);
-  partition_.copying.set_condition(true, TimePoint(100ms));
+  flow_.transits = {{1, 2, TimePoint(100ms), TimePoint(700ms)}};
+  partition_.owners[2].set_condition(true, TimePoint(700ms));
   EXPECT_FALSE(is_accepted());
   partition_.handoffs.set_condition(true, TimePoint(700ms));
+  EXPECT_TRUE(is_accepted());
+}
+
+TEST_F(LinearizabilityTest, move_prolongs_a_record_only_by_its_transit_to_the_new_owner) {
+  add_operation(kSyn, kAcceptNew, 10ms);
+  add_operation(kLookup, kAcceptEstablished, 850ms);
+  partition_.handoffs.set_condition(true, TimePoint(500ms));
+  partition_.owners[3].set_condition(true, TimePoint(500ms));
+  EXPECT_FALSE(is_accepted());
+  flow_.transits = {{1, 2, TimePoint(100ms), TimePoint(300ms)}};  // Card 2 is never the owner.
+  EXPECT_FALSE(is_accepted());
+  flow_.transits = {{1, 3, TimePoint(100ms), TimePoint(150ms)},
+                    {1, 3, TimePoint(200ms), TimePoint(250ms)}};  // Neither adds to the other.
+  EXPECT_FALSE(is_accepted());
+  flow_.transits[0].receiver = flow_.transits[1].sender = 2;
   EXPECT_TRUE(is_accepted());
 }
 

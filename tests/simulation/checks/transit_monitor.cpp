@@ -1,0 +1,51 @@
+#include "simulation/checks/transit_monitor.h"
+
+#include "base/check.h"
+
+namespace flowring::simulation {
+namespace {
+
+std::size_t get_item_size(const ItemHeader& item) {
+  if (item.is_entry()) {
+    return get_entry_size(item.flags);
+  }
+  if (item.type == ItemType::kBackfillResults) {
+    return sizeof item + item.argument * sizeof(LoggedResult);
+  }
+  return sizeof item + (item.is_flow_log() ? item.argument : 0);
+}
+
+}  // namespace
+
+void TransitMonitor::observe_attempt(NodeId sender, NodeId receiver,
+                                     std::initializer_list<ByteSpan> parts, TimePoint now) {
+  const auto* header = ByteReader(*parts.begin()).read_value<StreamHeader>();
+  if (flows_.empty() || header == nullptr || header->header.type != MessageType::kStreamData) {
+    return;
+  }
+  // A card acknowledges an item in the duty cycle in which it applies it.
+  auto& received = streams_[{receiver, sender}].unacknowledged_entries;
+  while (!received.empty() && received.front().write_number <= header->acknowledged_write_number) {
+    const SentEntry& entry = received.front();
+    entry.flow->transits.push_back({receiver, sender, entry.send_time, now});
+    received.pop_front();
+  }
+
+  FLOWRING_CHECK(parts.size() == 2);
+  const ByteSpan items = parts.begin()[1];
+  StreamState& stream = streams_[{sender, receiver}];
+  std::uint64_t& offset = stream.observed_byte_count;
+  offset = std::max(offset, header->byte_offset);
+  while (offset < header->byte_offset + items.size()) {
+    ByteReader reader(items.subspan(offset - header->byte_offset));
+    const ItemHeader& item = *ByteReader(reader).read_value<ItemHeader>();
+    offset += get_item_size(item);
+    const auto found =
+        item.is_entry() ? flows_.find(reader.read_value<EntryItem>()->id.words) : flows_.end();
+    if (found != flows_.end()) {
+      stream.unacknowledged_entries.push_back({found->second, header->last_write_number, now});
+    }
+  }
+}
+
+}  // namespace flowring::simulation

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "base/bytes.h"
+#include "packet/flow_key.h"
+#include "service/replication/peer_messages.h"
+#include "simulation/checks/history.h"
+
+namespace flowring::simulation {
+
+/// Fills Flow::transits from the replication streams. It reads only the flow id of an entry, so the
+/// result does not depend on the idle ages that the cards compute.
+class TransitMonitor {
+ public:
+  /// `flow` must outlive the monitor.
+  void add_flow(const FlowId& id, Flow& flow) { flows_[id.words] = &flow; }
+  /// Call for each attempt to send a message, also if its link has no room.
+  void observe_attempt(NodeId sender, NodeId receiver, std::initializer_list<ByteSpan> parts,
+                       TimePoint now);
+
+ private:
+  struct SentEntry {
+    Flow* flow;
+    /// Of the last item in the entry's first message.
+    WriteNumber write_number;
+    TimePoint send_time;
+  };
+
+  struct StreamState {
+    std::uint64_t observed_byte_count = 0;
+    std::deque<SentEntry> unacknowledged_entries;
+  };
+
+  std::map<decltype(FlowId::words), Flow*> flows_;
+  /// By sender and receiver.
+  std::map<std::pair<NodeId, NodeId>, StreamState> streams_;
+};
+
+}  // namespace flowring::simulation
