@@ -549,3 +549,16 @@ No saved packet of a healthy host failed in five runs. A cell has the median hos
 - In the last run one healthy card was suspected for overdue links, in the second in which two hosts' echoes took 650 ms.
 - The fifth run had relays at 0e813ae. Its delayed host also went after 1.3 s. One guest lost up to 3.7 cores for 40 s and was never failed over, so the generators fell up to 17 s behind. My driver stopped
   that cluster while two generators were still probing, so only three reports exist.
+
+# A billion connections
+
+## The question for eight hosts
+
+One machine has [held 500 M records](large-table.md) through an addition and a crash, with every copy in shared memory. Network namespaces ran the sequence below on 8 and 16 hosts, with etcd and failure
+domains, but only with small tables and on shared cores. Neither can show what a host carries when it has its own cores and a network limits its copies:
+
+1. Does a host carry a 64th of T11: 15.6 M open connections, 190,000 new ones and 15.6 M packets a second? If not, is its limit bytes, sends or CPU time?
+2. Does it carry twice what it does at 09ed483, and with which layout?
+3. With 45 M copies on each host and 70% of the peak, does a saved packet fail when a card is added, a host fails or is slowed, or a failure domain is lost? How long does the repair take?
+
+Eight hosts of 8 vCPUs are the smallest cluster for that: it has four domains of two hosts, so three remain. `experiments/many_hosts` has the scripts.
