@@ -25,6 +25,9 @@ target_link_libraries(export_test PRIVATE nlohmann_json::nlohmann_json)
 # A mock plays an etcd with a slow disk.
 target_link_libraries(store_test PRIVATE PkgConfig::httplib)
 
+add_test(NAME reference_page_test
+         COMMAND ${PROJECT_SOURCE_DIR}/scripts/generate_reference.py --check $<TARGET_FILE:flowring>)
+
 add_subdirectory(simulation)
 add_subdirectory(protocol)
 

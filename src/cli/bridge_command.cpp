@@ -21,7 +21,9 @@ void add_dpdk_options(CLI::App& command, bridge::BridgeOptions& options) {
   CLI::Option* dpdk = command.add_flag(
       "--dpdk", options.uses_dpdk,
       "Use DPDK: a device is a PCI address, a virtual device, or a kernel device for AF_XDP");
-  command.add_option("--queues", options.dpdk.queue_count, "Queues of each device [--threads]")
+  command
+      .add_option("--queues", options.dpdk.queue_count,
+                  "Queues of each device; for AF_XDP, its channel count (default: --threads)")
       ->check(CLI::Range(1, 256))
       ->needs(dpdk);
   command.add_option("--mtu", options.dpdk.mtu, "The MTU of both devices")
@@ -66,7 +68,8 @@ void register_bridge_command(CLI::App& app, GlobalOptions& options) {
   command->add_option("INSIDE", arguments->device_names[0], "The inside device")->required();
   command->add_option("OUTSIDE", arguments->device_names[1], "The outside device")->required();
   command
-      ->add_option("--device-groups", arguments->device_groups, "The iifgroup of each device [1,2]")
+      ->add_option("--device-groups", arguments->device_groups,
+                   "The iifgroup of each device (default: 1,2)")
       ->delimiter(',')
       ->allow_extra_args(false);
   command
@@ -74,7 +77,9 @@ void register_bridge_command(CLI::App& app, GlobalOptions& options) {
                    "Threads for each direction; with --dpdk, threads that serve both")
       ->check(CLI::Range(1, 256))
       ->capture_default_str();
-  command->add_option("--cpus", arguments->cpus, "A CPU for each thread, which then never sleeps")
+  command
+      ->add_option("--cpus", arguments->cpus,
+                   "A CPU for each thread, which then never sleeps. Choose CPUs that no card uses")
       ->delimiter(',')
       ->allow_extra_args(false)
       ->check(CLI::Range(0, CPU_SETSIZE - 1));
@@ -93,7 +98,7 @@ void register_bridge_command(CLI::App& app, GlobalOptions& options) {
           ->description("Send packets through the cluster's interface cards, as without --dpdk")
           ->needs("--dpdk");
   command->add_option("--name", arguments->name,
-                      "Its unique name in `status` [HOST:DEVICE:DEVICE]");
+                      "Its unique name in `status` (default: HOST:DEVICE:DEVICE)");
   command
       ->add_option("--reject-rate", arguments->reject_rate,
                    "The most replies a second that `reject` sends, for each queue of a device")
@@ -103,15 +108,19 @@ void register_bridge_command(CLI::App& app, GlobalOptions& options) {
   command->add_flag("--propagate-link-state", arguments->propagates_link_state,
                     "Take a link down while the other is down or the cluster is unreachable");
   CLI::Option* zone = command->add_option("--zone", classifier.zone, "The zone of every packet");
-  command->add_flag("--vlan-zones", classifier.uses_vlan_zones, "Use the outer VLAN id as the zone")
+  command
+      ->add_flag("--vlan-zones", classifier.uses_vlan_zones,
+                 "Use the first VLAN id other than 0 as the zone; untagged frames have zone 0")
       ->excludes(zone);
   command
       ->add_option("--pass-ether-type", classifier.passed_ether_types,
-                   "Also forward frames of these non-IP EtherTypes, such as 0x88cc,0x8809")
+                   "Also forward frames of these non-IP EtherTypes, such as 0x88cc,0x8809. IP "
+                   "inside them is not inspected")
       ->delimiter(',')
       ->allow_extra_args(false);
   command->add_flag("--filter-neighbor-discovery", classifier.filters_neighbor_discovery,
-                    "Let the policy decide IPv6 neighbor and multicast listener discovery");
+                    "Let the policy decide IPv6 neighbor and multicast listener discovery, as `ct "
+                    "state untracked`");
   command->callback([arguments, buffer_size, standalone_steering, &options] {
     // A thread that sleeps on a packet socket would be late with an interface card's duties.
     if (arguments->uses_dpdk && standalone_steering->empty()) {

@@ -101,23 +101,29 @@ void register_card_command(CLI::App& app, GlobalOptions& options) {
       ->capture_default_str();
   add->add_option("--count", arguments->count, "The number of cards")
       ->check(CLI::Range(1U, kMaxCardCount));
-  add->add_option("--weight", arguments->weight, "A service card's relative share")
+  add->add_option("--weight", arguments->weight, "Scales a service card's share and record limit")
       ->check(weight_range);
 
-  CLI::App* remove = add_operation("remove", "Drain cards and stop them", run_remove);
+  CLI::App* remove = add_operation(
+      "remove",
+      "Drain cards and stop them, unless too few cards or too little capacity would remain",
+      run_remove);
   add_selection_options(remove, arguments->selection);
   remove->add_flag("--force", arguments->is_forced,
-                   "Do not drain; confirms that remote cards have stopped");
+                   "Remove cards that cannot be drained. This asserts that remote cards have "
+                   "stopped: one that is only cut off could give wrong verdicts");
 
   add_operation("restart", "Replace the process of a card or controller on this host", run_restart)
       ->add_option("id", arguments->id, "A card or controller id")
       ->required();
-  add_selection_options(add_operation("drain", "Move all load off cards", run_drain),
-                        arguments->selection);
+  add_selection_options(
+      add_operation("drain", "Move all load off cards until `card resume`, even if they restart",
+                    run_drain),
+      arguments->selection);
   add_selection_options(add_operation("resume", "End a drain", run_resume), arguments->selection);
 
-  CLI::App* set_weight =
-      add_operation("set-weight", "Change a service card's share", run_set_weight);
+  CLI::App* set_weight = add_operation(
+      "set-weight", "Change a service card's share, but not its record limit", run_set_weight);
   set_weight->add_option("id", arguments->id, "A card id")->required();
   set_weight->add_option("weight", arguments->weight, "Its relative share")
       ->required()
@@ -127,6 +133,15 @@ void register_card_command(CLI::App& app, GlobalOptions& options) {
       ->add_option("name", arguments->selection.failure_domain, "Such as a rack or a site")
       ->required()
       ->each(check_failure_domain);
+
+  // Subcommands that are added later would inherit the footer.
+  card->footer(
+      "Each command returns when rebalancing has ended, and prints\n"
+      "moved_record_fraction (records whose owner changed, over all records),\n"
+      "copied_record_count and duration_s. After 5 s it says what it waits for.\n"
+      "Interrupting it does not undo the change. `restart` and `remove --force` do\n"
+      "not stop a hung card that holds the last copy of a partition. To give up those\n"
+      "records, kill the process.");
 }
 
 }  // namespace flowring

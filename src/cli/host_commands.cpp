@@ -44,19 +44,24 @@ struct UpArguments {
 };
 
 void add_identity_options(CLI::App& command, HostOptions& options) {
-  command.add_option("--address", options.address, "The IP address or DNS name to listen on");
-  command.add_option("--host", options.host, "The name of this host (default: the machine's)");
+  command.add_option("--address", options.address,
+                     "The IP address or DNS name to listen on (default: that of `init`, else "
+                     "127.0.0.1; for `join`, the one that routes to the controller)");
+  command.add_option("--host", options.host,
+                     "A name that no other host has (default: the machine's)");
   command
       .add_option("--port", options.port,
                   "The first port to use (default: 7400, or random on loopback)")
       ->check(CLI::Range(0, 65000));
-  command.add_option("--key-file", options.key_file, "A file with the cluster key");
+  command.add_option("--key-file", options.key_file,
+                     "A file with the cluster key, which only its owner may access");
 }
 
 void add_store_options(CLI::App& command, StoreOptions& options) {
   command
       .add_option("--metadata-store", options.metadata_store,
-                  "etcd runs three members and three controllers")
+                  "etcd runs three members and three controllers, and needs the package "
+                  "etcd-server (default: the last one, else sqlite)")
       ->check(CLI::IsMember({"sqlite", "etcd"}));
   command
       .add_option("--controller-peers", options.controller_peers,
@@ -68,23 +73,31 @@ void add_store_options(CLI::App& command, StoreOptions& options) {
 
 void add_host_options(CLI::App& command, HostOptions& options) {
   const CLI::Range card_count_range(0U, kMaxCardCount);
-  command.add_option("--service-cards", options.service_card_count, "Service cards on this host")
+  command
+      .add_option("--service-cards", options.service_card_count,
+                  "Service cards on this host (default: half of the cores, and at least 4)")
       ->check(card_count_range);
   command
-      .add_option("--interface-cards", options.interface_card_count, "Interface cards on this host")
+      .add_option("--interface-cards", options.interface_card_count,
+                  "Interface cards on this host (default: a quarter of the cores, and at least 2)")
       ->check(card_count_range);
-  command.add_option("--transport", options.transport, "auto uses shared memory within a host")
+  command
+      .add_option("--transport", options.transport,
+                  "auto, the default, uses shared memory within a host")
       ->check(CLI::IsMember({"auto", "udp"}));
   add_identity_options(command, options);
   command
       .add_option("--failure-domain", options.failure_domain,
                   "This host's rack or site (default: its earlier one, or the host itself)")
       ->each(check_failure_domain);
-  command.add_option("--mtu", options.mtu, "The size of the largest IP packet to send")
+  command
+      .add_option(
+          "--mtu", options.mtu,
+          "The size of the largest IP packet to send (default: 1500; for `join`, the cluster's)")
       ->check(CLI::Range(kMinMtu, kMaxMtu));
   command
       .add_option("--relay-datagram-rate", options.relay_datagram_rate,
-                  "The relays' most datagrams a second that are not full")
+                  "How many partly filled datagrams the relays may send each second")
       ->transform(expand_count)
       ->capture_default_str();
   command.add_option("--service-cpus", options.cpus.service_cpus,
@@ -97,7 +110,7 @@ void add_host_options(CLI::App& command, HostOptions& options) {
       ->capture_default_str();
   command.add_flag("--no-wait", options.skips_wait, "Return before the cluster serves");
   command.add_flag("--no-restart", options.skips_supervision,
-                   "Leave crashed and hung processes to the operator");
+                   "Start no supervisor, so crashed and hung processes are not restarted");
 }
 
 void run_init_command(InitArguments& arguments, const GlobalOptions& options) {
@@ -156,7 +169,8 @@ void register_init_command(CLI::App& app, GlobalOptions& options) {
                   "The output of `settings show`, for the next start")
       ->type_name("FILE");
   command.add_flag("--force", arguments->init.is_forced,
-                   "The directory's earlier cluster has stopped on every host");
+                   "Assert that the directory's earlier cluster has stopped on every host. Its "
+                   "store stays, unless the options name another");
   const std::vector<CLI::Option*> directory_options =
       command.get_options([&](CLI::Option* option) { return option != command.get_help_ptr(); });
   CLI::Option* config_option =
@@ -165,6 +179,9 @@ void register_init_command(CLI::App& app, GlobalOptions& options) {
                       "Instead, let the controller with this TOML file create the cluster")
           ->type_name("FILE");
   for (CLI::Option* option : directory_options) config_option->excludes(option);
+  command.footer(
+      "Starts no process. The next `up` needs none of these options again. Never run\n"
+      "`init` from a boot script: it asserts that no host runs the cluster.");
   command.callback([arguments, &options] { run_init_command(*arguments, options); });
 }
 
@@ -173,8 +190,10 @@ void register_up_command(CLI::App& app, GlobalOptions& options) {
   ClusterOptions& cluster = arguments->cluster;
   CLI::App& command = *app.add_subcommand("up", "Start a cluster in the background");
   command
-      .add_option("--capacity", cluster.capacity,
-                  "Connections to hold with one card down, such as 150M")
+      .add_option(
+          "--capacity", cluster.capacity,
+          "Connections to hold with one card down, such as 150M (default: that of `capacity set`, "
+          "else up to 2.5M per service card, within a quarter of the memory)")
       ->transform(expand_count)
       ->check(CLI::Range(std::uint64_t{1}, kMaxCapacity).description(""));
   command.add_option("--policy", arguments->policy_path,
@@ -193,7 +212,8 @@ void register_up_command(CLI::App& app, GlobalOptions& options) {
   add_host_options(command, cluster.host);
   command
       .add_option("--total-service-cards", cluster.total_service_card_count,
-                  "Start when this many service cards of all hosts have joined")
+                  "Start when this many service cards of all hosts have joined, and divide "
+                  "--capacity among them (default: this host's)")
       ->check(CLI::Range(kMinServiceCardCount, kMaxCardCount));
   command
       .add_option("--relay-port", cluster.relay_port,
@@ -205,6 +225,12 @@ void register_up_command(CLI::App& app, GlobalOptions& options) {
                   "Relays on each host (default: one per 8 cores and at least 2, or 1 with "
                   "--relay-port)")
       ->check(CLI::Range(1U, kMaxRelayCount));
+  command.footer(
+      "Returns when the cluster serves. If it fails or is interrupted earlier, it\n"
+      "stops the processes that it started, once they have handed back any records. A\n"
+      "later `up` in the same directory keeps the key, policy, settings and card ids.\n"
+      "It rejoins the cluster if other hosts still run it, and otherwise starts an\n"
+      "empty table.");
   command.callback([arguments, &options] { run_up_command(*arguments, options); });
 }
 
@@ -218,6 +244,9 @@ void register_join_command(CLI::App& app, GlobalOptions& options) {
   command.get_option("--key-file")->required();
   command.add_option("--weight", arguments->weight, "The weight of each service card")
       ->check(CLI::Range(kMinCardWeight, kMaxCardWeight));
+  command.footer(
+      "Tries to reach the controller for 15 s, and returns when the cluster serves.\n"
+      "To start a new cluster's hosts one after another, add --no-wait.");
   command.callback([arguments, &options] {
     const ClusterDirectory directory(options.directory);
     start_with_etcd_retry(directory, [&] { join_cluster(directory, *arguments); });
@@ -230,14 +259,24 @@ void register_down_command(CLI::App& app, GlobalOptions& options) {
       command.add_flag("--no-wait")
           ->description(
               "Neither move the records to other hosts, nor wait for init to reap the processes");
+  command.footer(
+      "First moves this host's records to the other hosts, which needs a leader, two\n"
+      "remaining service cards and enough room. Without them it stops only if no\n"
+      "other host serves, or if each has a copy of all this host's records. Otherwise\n"
+      "it exits with 1 after 15 s without progress, or after 10 minutes, and stops\n"
+      "nothing. Then repeat it, or undo the move with `card resume --host NAME`. To\n"
+      "stop a whole cluster, use --no-wait on every host.");
   command.callback([no_wait_flag, &options] { run_down_command(options, !no_wait_flag->empty()); });
 }
 
 void register_restart_command(CLI::App& app, GlobalOptions& options) {
   CLI::App& command = *app.add_subcommand("restart", "Replace the processes on this host");
-  const CLI::Option* is_rolling =
-      command.add_flag("--rolling")->description("All, one at a time, while the cluster serves");
-  command.add_flag("--crashed")->description("Only those that are not running");
+  const CLI::Option* is_rolling = command.add_flag("--rolling")
+                                      ->description(
+                                          "Replace all, one at a time, with this executable, while "
+                                          "the cluster serves. If it is interrupted, run it again");
+  command.add_flag("--crashed")
+      ->description("Start those that are not running, such as after a reboot");
   const CLI::Option* lost_peer =
       command.add_option("--without-peer")
           ->description("Continue a start that waits for this lost controller host")

@@ -31,7 +31,7 @@ void register_element_command(CLI::App& policy, const std::string& verb,
   if (verb == "add") {
     command
         ->add_option("--timeout", arguments->timeout_s,
-                     "Seconds until the elements expire [the set's timeout]")
+                     "Seconds until the elements expire (default: the set's timeout)")
         ->type_name("SECONDS")
         ->check(CLI::Range(1U, kMaxElementTimeoutSeconds));
   }
@@ -70,7 +70,8 @@ void register_policy_command(CLI::App& app, GlobalOptions& options) {
   CLI::App* policy =
       app.add_subcommand("policy", "Load, check, change or show the policy")->require_subcommand(1);
 
-  CLI::App* load = policy->add_subcommand("load", "Replace the policy on every card");
+  CLI::App* load = policy->add_subcommand(
+      "load", "Replace the policy, and return when no card can answer under the old one");
   load->callback([path, &options] {
     const PolicyFile file = read_policy_file(*path);
     ClusterDirectory(options.directory).connect().post_text("/v1/policy", file.text);

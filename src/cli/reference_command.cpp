@@ -1,10 +1,13 @@
-// Generates the man page and the shell completion from the definitions of the commands.
+// Generates the man page, the shell completion and the input of scripts/generate_reference.py from
+// the definitions of the commands and settings.
 
 #include <fmt/format.h>
 
 #include <boost/algorithm/string/replace.hpp>
+#include <nlohmann/json.hpp>
 
 #include "cli/commands.h"
+#include "cluster/settings.h"
 
 namespace flowring {
 namespace {
@@ -74,40 +77,60 @@ std::string escape_roff(std::string text) {
   return "\\&" + text;  // A line that starts with a dot or an apostrophe would be a request.
 }
 
-std::string format_man_option(const CLI::Option& option) {
+/// Returns an empty string for a flag.
+std::string format_option_value(const CLI::Option& option) {
   std::string value = join_choices(option, "|");
   if (value.empty() && option.get_items_expected_max() != 0) {
     value = option.get_type_name();
     // Shortens a range check, such as "UINT:UINT in [1 - 9]".
     if (value.find(" in [") != std::string::npos) value.erase(0, value.rfind(':') + 1);
   }
+  return value;
+}
+
+std::string format_option_description(const CLI::Option& option) {
   std::string description = option.get_description();
   if (option.get_required()) description += " (required)";
   if (!option.get_default_str().empty()) {
     description += " (default: " + option.get_default_str() + ")";
   }
   if (!option.get_envname().empty()) description += " (environment: " + option.get_envname() + ")";
-  const std::string names = option.nonpositional()
-                                ? fmt::format("{}", fmt::join(list_option_names(option), ", "))
+  return description;
+}
+
+std::string format_option_names(const CLI::Option& option) {
+  return option.nonpositional() ? fmt::format("{}", fmt::join(list_option_names(option), ", "))
                                 : option.get_name();
-  return fmt::format(".TP\n\\fB{}\\fR \\fI{}\\fR\n{}\n", escape_roff(names), escape_roff(value),
-                     escape_roff(description));
+}
+
+/// Omits `--help`, except for the top-level command.
+std::vector<const CLI::Option*> list_documented_options(const CLI::App& app) {
+  std::vector<const CLI::Option*> options = list_options(app);
+  if (app.get_parent() != nullptr) std::erase(options, app.get_help_ptr());
+  return options;
+}
+
+std::string format_usage(const Command& command) {
+  std::string usage = command.path;
+  for (const CLI::Option* option : list_options(*command.app)) {
+    if (option->nonpositional()) continue;
+    usage += option->get_required() ? " " + option->get_name() : " [" + option->get_name() + "]";
+  }
+  return usage;
 }
 
 std::string format_man_section(const Command& command) {
   const CLI::App& app = *command.app;
-  std::string usage = command.path;
   std::string options;
-  for (const CLI::Option* option : list_options(app)) {
-    if (option == app.get_help_ptr() && app.get_parent() != nullptr) continue;
-    options += format_man_option(*option);
-    if (!option->nonpositional()) {
-      usage += option->get_required() ? " " + option->get_name() : " [" + option->get_name() + "]";
-    }
+  for (const CLI::Option* option : list_documented_options(app)) {
+    options += fmt::format(
+        ".TP\n\\fB{}\\fR \\fI{}\\fR\n{}\n", escape_roff(format_option_names(*option)),
+        escape_roff(format_option_value(*option)), escape_roff(format_option_description(*option)));
   }
   const std::string footer = app.get_footer();
-  return fmt::format(".SS {}\n{}\n{}{}", escape_roff(usage), escape_roff(app.get_description()),
-                     options, footer.empty() ? "" : ".PP\n" + escape_roff(footer) + "\n");
+  return fmt::format(".SS {}\n{}\n{}{}", escape_roff(format_usage(command)),
+                     escape_roff(app.get_description()), options,
+                     footer.empty() ? "" : ".PP\n" + escape_roff(footer) + "\n");
 }
 
 /// Returns the `case` items for a command's words, and for the value of each of its options.
@@ -186,17 +209,45 @@ complete -o default -F _flowring_complete_word flowring
 )bash";
 }
 
+nlohmann::json describe_command(const Command& command) {
+  nlohmann::json options = nlohmann::json::array();
+  for (const CLI::Option* option : list_documented_options(*command.app)) {
+    options.push_back({{"names", format_option_names(*option)},
+                       {"value", format_option_value(*option)},
+                       {"description", format_option_description(*option)}});
+  }
+  return {{"path", command.path},
+          {"usage", format_usage(command)},
+          {"description", command.app->get_description()},
+          {"notes", command.app->get_footer()},
+          {"options", options}};
+}
+
+std::string format_json_reference(const CLI::App& app) {
+  nlohmann::json reference;
+  for (const Command& command : list_commands(app)) {
+    reference["commands"].push_back(describe_command(command));
+  }
+  for (const SettingDescription& setting : describe_settings({})) {
+    reference["settings"].push_back(
+        {{"name", setting.name}, {"default", setting.value}, {"description", setting.description}});
+  }
+  return reference.dump(2);
+}
+
 }  // namespace
 
 void register_reference_command(CLI::App& app, GlobalOptions& /*options*/) {
-  CLI::App* reference = app.add_subcommand("reference", "Print the man page or shell completion")
-                            ->require_subcommand(1);
+  CLI::App* reference =
+      app.add_subcommand("reference", "Print reference documentation")->require_subcommand(1);
   reference->add_subcommand("man-page", "Print the man page in roff")->callback([&app] {
     fmt::print("{}", format_man_page(app));
   });
   reference->add_subcommand("bash-completion", "Print the completion script")->callback([&app] {
     fmt::print("{}", format_bash_completion(app));
   });
+  reference->add_subcommand("json", "Print every command, option and setting as JSON")
+      ->callback([&app] { fmt::print("{}\n", format_json_reference(app)); });
 }
 
 }  // namespace flowring

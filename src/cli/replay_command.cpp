@@ -50,7 +50,14 @@ void register_replay_command(CLI::App& app, GlobalOptions& options) {
   arguments->options.report_progress = print_summary;
   CLI::App* command = app.add_subcommand(
       "replay", "Send a capture through the cluster and print each packet's verdict");
-  command->footer("Output: index, verdict, reason and latency_us, separated by tabs.");
+  command->footer(
+      "Prints index, verdict, reason and latency_us, separated by tabs, in capture\n"
+      "order. A frame that is not IP gets `skip`. Reads Ethernet, Linux cooked, raw\n"
+      "IP and loopback frames. Each connection's packets are decided in capture\n"
+      "order, and timeouts run on the cluster's clock. Without --speed, it pauses\n"
+      "while most packets open connections, so that a port scan is not refused as a\n"
+      "flood. A truncated capture gives the verdicts of its complete packets, and\n"
+      "then an error.");
   command
       ->add_option("CAPTURE", arguments->capture_path,
                    "A pcap or pcapng file, or - for standard input")

@@ -69,6 +69,9 @@ void register_settings_command(CLI::App& app, GlobalOptions& options) {
   const auto path = std::make_shared<std::string>();
   CLI::App* load = settings->add_subcommand("load", "Restore the output of `settings show`");
   load->add_option("file", *path, "A file, or - for standard input")->type_name("FILE")->required();
+  load->footer(
+      "Settings that the file omits keep their values, except that per-port timeouts\n"
+      "are removed.");
   load->callback([path, &options] { load_settings(ClusterDirectory(options.directory), *path); });
 }
 

@@ -63,6 +63,10 @@ int run_command_line(const std::vector<std::string>& arguments) {
   app.fallthrough();  // Subcommands inherit this, so --directory may follow them.
   app.require_subcommand(1);
   for (const RegisterFunction register_command : kCommands) register_command(app, options);
+  // Subcommands that are added later would inherit the footer.
+  app.footer(
+      "Several clusters can run on one machine, each in its own directory. A command\n"
+      "that starts or stops processes must run as the user who ran `up` or `join`.");
   add_option_checks(app);
   app.parse_complete_callback([&] {
     for (const char* name : {"conntrack", "trace", "bridge", "replay", "generate"}) {
