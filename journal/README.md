@@ -14,7 +14,6 @@ starts with `Open.` if the bug is not fixed, and with `Superseded by [title](pat
 - [The start of a flood gets a healthy card failed over](bugs/admission/flood-onset-fails-over-a-healthy-card.md): **open**
 - [A long polling gap timed out control packets](bugs/client/polling-gap-times-out-control-packets.md): **open**
 - [A resumed embedded client failed a tenth of its backlog](bugs/client/resumed-embedded-client-fails-packets.md): **open**
-- [A stale RST was accepted 680 ms after a failover](bugs/connections/stale-reset-accepted-after-failover.md): **open**
 - [An interface card with short stops was not failed over](bugs/detector/briefly-stopped-interface-card-stays.md): **open**
 - [The full chassis times out packets on a guest that stalls](bugs/detector/chassis-times-out-without-a-fault.md): **open**
 - [A cut from the host of the only interface card fails saved packets](bugs/detector/cut-from-the-only-interface-host.md): **open**
@@ -25,7 +24,6 @@ starts with `Open.` if the bug is not fixed, and with `Superseded by [title](pat
 - [Four stalls that were never explained](bugs/detector/unexplained-stalls.md): **open**
 - [An orphan fragment gets timeout instead of drop](bugs/fragments/orphan-fragment-times-out.md): **open**
 - [No failover ended while the leader's large packets were lost](bugs/links/large-packets-of-the-leader-are-lost.md): **open**
-- [Four failovers in a row lost an end record](bugs/monitoring/flow-log-loses-an-end-record.md): **open**
 - [`card add` over a narrow path fails over healthy cards](bugs/placement/card-add-over-a-narrow-path.md): **open**
 - [A flood discards the results of pending packets](bugs/resends/flood-discards-write-results.md): **open**
 - [Three failures in the last checks](bugs/tools/last-checks-fail-three-cases.md): **open**
@@ -115,6 +113,7 @@ starts with `Open.` if the bug is not fixed, and with `Superseded by [title](pat
 - [Every loaded record has devices](decisions/loaded-records-have-devices.md)
 - [What limits a lookup at full size](decisions/lookup-page-walks.md)
 - [Verdicts per core within the latency limit](decisions/main-number.md)
+- [The operator's manual describes tasks, and the references are generated](decisions/manual-rewrite.md)
 - [One memory limit for both address families](decisions/memory-limit.md)
 - [Metadata store](decisions/metadata-store.md)
 - [Monitoring and packaging](decisions/monitoring.md)
@@ -242,7 +241,7 @@ starts with `Open.` if the bug is not fixed, and with `Superseded by [title](pat
 - [A record expired while its packet waited](bugs/connections/record-expires-while-packet-waits.md): *superseded* by [One expiry predicate, on the owner's clock](decisions/one-expiry-predicate.md)
 - [A reopened connection kept its predecessor's direction and devices](bugs/connections/reopened-connection-keeps-old-devices.md)
 - [RST validation is weaker than Linux's](bugs/connections/reset-validation-is-inexact.md): *superseded* by [A stale RST after a failover, and the two limits of RST validation](decisions/reset-limits.md)
-- [A stale RST was accepted 680 ms after a failover](bugs/connections/stale-reset-accepted-after-failover.md): **open**
+- [A stale RST was accepted 680 ms after a failover](bugs/connections/stale-reset-accepted-after-failover.md)
 - [A stray SYN replaced an open connection's devices](bugs/connections/stray-syn-replaces-devices.md)
 - [A packet that was submitted in time was dropped as unknown](bugs/connections/waiting-packet-is-dropped-as-unknown.md): *superseded* by [One expiry predicate, on the owner's clock](decisions/one-expiry-predicate.md)
 
@@ -390,7 +389,7 @@ starts with `Open.` if the bug is not fixed, and with `Superseded by [title](pat
 - [A controller that was cut off lost the failure events](bugs/monitoring/cut-off-controller-loses-events.md)
 - [The dashboard and `status` showed false figures](bugs/monitoring/dashboard-shows-false-figures.md)
 - [A host without a supervisor looked healthy](bugs/monitoring/dead-supervisor-is-not-reported.md)
-- [Four failovers in a row lost an end record](bugs/monitoring/flow-log-loses-an-end-record.md): **open**
+- [Failovers in a row lost an end record](bugs/monitoring/flow-log-loses-an-end-record.md)
 - [A key file that its group could read was accepted](bugs/monitoring/group-can-read-key-file.md)
 - [`status` said healthy with most hosts down, or without a controller or etcd member](bugs/monitoring/healthy-without-redundancy.md)
 - [`policy_sets_lost` raised no alert](bugs/monitoring/lost-policy-sets-raise-no-alert.md)

@@ -86,3 +86,29 @@ The first attempt then deleted 141 and 147 of 200 connections that were opened a
 
 Cancelling a request when its connection closes would miss a caller that is cut off. Ending all batches in order would delay every purge behind a large one.
 So a confirmation waits only for the earlier batches that overlap its prefixes. Attempts at two controllers are still not ordered, as the manual says.
+
+## Details from the manual
+
+The manual stated these rules and figures in full until it was [rewritten](manual-rewrite.md) for 0.4.0.
+
+### Purging addresses
+
+Before an address goes to another subscriber, delete its connections:
+
+```sh
+printf '100.64.0.7\n2001:db8:1000:7::/64\n' | flowring conntrack -D --address-file -
+```
+
+The file has one address or prefix on each line, at most 1,000,000, and may have blank lines and `#` comments. If a line is invalid, nothing is
+deleted, and the exit code is 2. `100.64.0.7/24` is invalid, because it could mean the address or its subnet. A packet core uses the
+HTTP routes instead, which need neither a process for each request nor the cluster key.
+
+- A purge is confirmed by the command's summary, or by status 200. Every connection that the addresses had at its start is then gone from
+  both copies, also if cards have failed or moved meanwhile. It deletes no connection that opens after the confirmation.
+- It blocks nothing, so stop the old subscriber's traffic first, and assign the address only after the confirmation.
+- Each card reads its table once for all addresses, and concurrent purges share that pass. While it has traffic, it uses 3% of a core, or up to 20%
+  if the pass would take over 2 s. `-s` or `-d` with a single address uses the same pass, always with up to 20%.
+- Other records in a listed address's /64 take longer to skip, and each distinct prefix length adds some time.
+
+`bench/run.py purge` deletes 10,000 addresses a second over HTTP, with 20 records each, from a chassis with 150 M connections on 32 cores of an AMD EPYC.
+Each request was confirmed within 2.8 s. The packets' p99 rose 1.3 times at 40 M packets/s, and 1.8 to 2.7 times at 65 M, which is 80% of the peak.

@@ -84,7 +84,7 @@ Large tables have further limits, which keep a move from delaying packets:
 | Time between entries other than failovers | 5 ms, plus 50 µs per member. From 4 M connections on, 10 ms, or 60 ms while a partition is degraded |
 | Records in the planned backfills to one card | 262,144, from as many cards as possible |
 | Entries that a card sends, and that it requests, for backfills | 30% of a core each, or within a host up to 45% for a card that owns few partitions yet; [less while its packets queue](../../docs/overload.md#background-work) |
-| Entries between hosts, for backfills and for replicas that become owners | The [spare bandwidth](../../docs/deployment.md#congestion) |
+| Entries between hosts, for backfills and for replicas that become owners | The [spare bandwidth](host-path.md#congestion) |
 
 A card without spare time therefore restores its second copies more slowly. The controller logs `every partition has two complete copies` and `rebalancing has ended`. In `status --json`, each service card has the counters `transfer_count`, `transfer_pause_us` and `slow_transfer_count` (over 5 ms), and the gauge `max_transfer_pause_us`, which restarts after 2 s without a transfer. A pause lasts from applying a transfer until the card answers for the partition, and includes any stall of either card.
 

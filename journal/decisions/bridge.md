@@ -47,3 +47,76 @@ probably measures wake-ups, since the bridge sleeps between packets; busy pollin
 "The client reconnects by itself" holds only while some known interface card survives. After `down`
 and `up` all ports are new, and the bridge stayed closed forever. It now reads `client.toml` again
 during an [outage](bridge-operation.md).
+
+## Details from the manual
+
+The manual stated these rules and figures in full until it was [rewritten](manual-rewrite.md) for 0.4.0.
+
+### What is forwarded
+
+Any number of VLAN tags may precede each kind of frame.
+
+| Frame | Treatment |
+|---|---|
+| IPv4, IPv6 | Forwarded if the verdict is `accept`. DHCP needs rules like any other traffic. |
+| ARP | Forwarded. |
+| Router and neighbor solicitations and advertisements | Forwarded if the hop limit is 255, the code is 0 and the packet is not fragmented. Otherwise the policy decides. |
+| Multicast listener discovery | The same, with hop limit 1 and a multicast destination. |
+| Everything else | Discarded. That includes spanning tree, so switches cannot detect a loop through the bridge. |
+
+The packets of one direction of a connection leave in their order of arrival, and no connection
+waits in the bridge for another's verdict. A slow card can still delay the verdicts of other cards. The fragments of a datagram wait until it is complete, and then leave together, in the
+position of the last to arrive. Those of a datagram that is spread over bridges leave as soon as they have a verdict.
+Linux discards a datagram if 64 other fragments of its source arrive between two of its own. While a full traffic class holds part of
+a datagram, packet sockets therefore let 48 fragments of that source pass in other classes for each one that the full class takes.
+
+The bridge verifies every IPv4 header's checksum, and the transport checksums that its device has not. With DPDK it trusts the device only for unfragmented TCP and UDP.
+Checksum offload, TSO and GRO can stay on. A combined frame gets one verdict and counts as one
+packet; the output device segments it. The bridge itself segments the frames of UDP, GRE and IP tunnels, those of `rx-gro-list`, and those
+for which the output device has no offload, and each of those segments counts. It also computes an SCTP checksum that the sender has left to the device. It bundles the chunks of a veth peer's combined SCTP frames again. A packet socket cannot receive those inside a tunnel, whose device needs `tx-sctp-segmentation off` if `unsupported` grows. A full-size frame with an 802.1ad
+tag needs a device MTU that includes its tags.
+
+Before Linux 6.2, which includes Debian 12's kernel, a packet socket cannot receive combined UDP frames either. There the
+bridge turns `rx-gro-list` and `rx-udp-gro-forwarding` off, and refuses a veth device until you have run
+`ip link set PEER gso_max_segs 1` for its peer. Both need `CAP_NET_ADMIN`.
+
+### Replies
+
+For a packet that a `reject` rule drops, the bridge sends a TCP reset or an ICMP or ICMPv6 "destination unreachable" back on
+the device that received it. The reply has the packet's VLAN tags, and comes from its destination's IP and MAC addresses, since
+the bridge has none. An error quotes the packet up to a total of 576 bytes, or 1,280 for IPv6.
+
+As in Linux, there is no reply to a packet with a wrong checksum, to an ICMP error, or to a multicast or broadcast, and no reset for a reset.
+Unlike Linux, the bridge also answers no fragment. Beyond `--reject-rate`, with bursts of a tenth of it, packets are dropped silently.
+
+In a SYN flood it sends challenges in the same way, as many as the cluster asks for.
+
+### DPDK
+
+```sh
+flowring bridge --dpdk --threads 2 --cpus 4,5 0000:3b:00.0 0000:3b:00.1
+```
+
+Everything on this page applies to both back ends, except that DPDK carries no combined frames. A
+DPDK thread serves both directions of its queues, and a frame stays in its receive buffer until it is
+transmitted. Only `--dpdk` loads DPDK's libraries (22.11), through `libflowring_dpdk.so`. The drivers are
+Debian's `librte-net-*` packages. DPDK opens no device but the two that are named.
+
+| Device | Example | Needs |
+|---|---|---|
+| PCI address | `0000:3b:00.0` | The device bound to `vfio-pci` (a ConnectX keeps its kernel driver), and huge pages for about 1.2 times `--buffer-size` per thread. Not tested on hardware. |
+| Kernel device, through AF_XDP | `eth1` | `CAP_SYS_ADMIN`, and `--queues` equal to its channel count. The bridge turns its VLAN stripping off, and uses copy mode. The peer of a veth device needs `ethtool -K PEER tx off txvlan off`. The other device cannot be a PCI address. |
+| Virtual device | `net_memif0,role=server` | Nothing. DPDK's memif driver can crash when its peer disconnects. `net_af_packet` is refused, because it alters 802.1ad tags. |
+
+Driver arguments follow a PCI address or a virtual device after a comma.
+
+| Option | Default | Meaning |
+|---|---|---|
+| `--queues N` | `--threads` | Queues of each device, divided among the threads. The bridge makes a device select the queue by the IP addresses, which keeps fragments in order, and refuses several queues if the device cannot. A PCI device that can uses the source address alone. With any other, queues can interleave one source's datagrams to several addresses of one Linux host, which may then discard them. |
+| `--mtu BYTES` | 1500 | Of both devices. It sets the size of the buffers. |
+| `--standalone-steering` | | Uses the cluster's interface cards, as packet sockets do. By default each DPDK thread is an embedded interface card. |
+| `--eal-argument=ARGUMENT` | | Passed to DPDK, such as `--log-level=debug`. Repeatable. |
+
+A waiting frame holds a whole buffer, 2,304 bytes at the default MTU. The default `--buffer-size`
+therefore covers 50 ms at 8.6 M frames/s, and is allocated at the start. Without `--cpus`, an idle thread
+polls every 50 µs.

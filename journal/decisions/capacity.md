@@ -52,3 +52,42 @@ Each card's tables grew from 589 to 1,406 MiB within 12 s, and shrank to 567 wit
 ## Cost
 
 Nothing on the packet or write path: the growth threshold is a field instead of a constant, and is read only when a table passes a load of 0.62. A status poll reads two or three more files on each card.
+
+## Details from the manual
+
+The manual stated these rules and figures in full until it was [rewritten](manual-rewrite.md) for 0.4.0.
+
+### Capacity
+
+The capacity is the number of connections, in any state, that the cluster holds with one service card down. `up --capacity` sets it, each added
+card raises it, and a drained card does not count. `status` and the dashboard show it with its use. To change it under load:
+
+```sh
+flowring capacity set 500M
+flowring capacity show
+```
+
+The command refuses a value below the present connections, or one for which a host lacks the memory, and names the host. The cards resize their tables in
+the background. They return no memory after a reduction until `flowring restart --rolling`. Restarted and new cards get the new record limit. After a stop of the whole cluster,
+`up` divides the value among its cards, unless it has a `--capacity` of its own.
+
+When a host or failure domain is lost, the other cards take all its records, even beyond their limits, and refuse new connections until they are below them.
+The health warns of that beforehand, as `survivors_lack_capacity`. Every host keeps the memory for that repair: 1.13 times the total weight over the surviving weight, at most twice
+what its own record limits take. With four equal hosts that is 1.5 times. If a host has less, all record limits are lowered to fit while every domain is up, and the health
+has `capacity_limited_by_memory`. `join` and `card add` refuse cards whose host would lower the capacity in this way.
+
+A host's memory is what was available when its cards started, or at the last increase. The reserve covers one failure, and not what other programs take later.
+
+### Sizing
+
+| Resource | Plan for |
+|---|---|
+| Memory | With N service cards, 200 × N / (N - 1) bytes per connection of `--capacity`, 62 MB per service card, 66 MB per interface card, and up to 420 MB per host for small tables. `up`, `join` and `card add` require their cards' share. That covers any mix of IPv4 and IPv6, and any change of it. With several hosts, add the reserve for a repair. Add that of a policy's limits, and 15 MiB of shared memory per card. With 1,000 cards, a busy interface card has 90 MiB. |
+| etcd | Per member, up to 1.1 GB of memory and 0.8 GB of disk, after many loads of large policies. Replacing a large set again and again takes 260 MB. `--metadata-store etcd` without peers runs three members. `up`, `join` and `card add` require this memory too. An etcd built with Go 1.18 or earlier can take 2 GB. |
+| Capacity | Open connections, those that await a timeout, and one host's or failure domain's share |
+| Bandwidth | At the peak, 21 bytes per packet with 40 cards on 8 hosts, and 23 with 192 on 64, plus 8 for its number. More cards or a lower rate make messages smaller, so allow up to 150. A repair adds 48 to 72 bytes per record that the failed host held. |
+| Cores | One per card, relay and client, and a free one, as in the default layout. Embedded steering is faster still: it needs one interface card, so give service cards about two thirds of the cores. Allow 200 ns per packet: half in service cards, and a quarter each in interface cards and relays. Where cards share cores, failover is slower. |
+| Hosts | At least three. Load moves away from slow cards over minutes; until then the slowest host limits the cluster. Only one slow host is failed over at a time, so drain one that stays slow. |
+
+Stay below half of the network's bandwidth, so that a repair has room to finish quickly. On a saturated
+network, repairs and moves take minutes.

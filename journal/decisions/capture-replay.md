@@ -88,3 +88,38 @@ flood: 95 and 98% of 3 M SYNs in two runs on a loaded machine.
 | Pause for 60 ms after each 100 ms of mostly new connections, and retry what is still refused | All 3 M accepted in 2.4 s, at a load average of 34. |
 
 A SYN and a packet with two steps are each a run of their own, so that a retry changes no later verdict.
+
+## Details from the manual
+
+The manual stated these rules and figures in full until it was [rewritten](manual-rewrite.md) for 0.4.0.
+
+### Replaying a capture
+
+```
+flowring replay CAPTURE [--speed FACTOR] [--zone N] [--bridged] [--verify-checksums]
+zcat trace.pcap.gz | flowring replay -
+```
+
+`replay` prints `index`, verdict, reason and `latency_us`, separated by tabs, for each packet in
+capture order. A frame that is not IP gets `skip`.
+
+- It reads pcap and pcapng, with Ethernet (any VLAN tags), Linux cooked (SLL, SLL2), raw IP and
+  loopback frames, also mixed in one file and cut to a snapshot length.
+- Connections run in parallel. Each one's packets and ICMP errors are decided in capture order, and
+  its two directions use different interface cards. Opposite data packets of a busy connection may overtake
+  each other where that changes no verdict.
+- Without `--speed`, it awaits its verdicts and pauses for 60 ms after every 100, or sooner on slow cards, while most packets open connections, so that a
+  port scan is not refused as a flood. After one refusal for `overload` it keeps
+  pausing, and submits refused first packets again unless the overload has lasted 15 s.
+- It reassembles the headers of a datagram's fragments itself, in capture order. A datagram that stays incomplete for 30 s of the capture, for
+  500 ms without further input, or until the end, is then submitted as fragments.
+- `--verify-checksums` also accepts what a capture shows of a checksum that its sender offloaded: 0, or the
+  sum of the pseudo-header. It is off by default, because anonymized and synthetic captures have arbitrary checksums.
+- `--iifname`, `--iifgroup`, `--oifname` and `--oifgroup` name the devices of every packet. For a capture of
+  both directions, add `--input-sources 100.64.0.0/10,2001:db8:1000::/36`: packets from other sources travel the opposite way.
+- Latency counts from submission, not from when the packet was read.
+- `--speed 1` follows the capture's timestamps. Timeouts always run on the cluster's clock.
+- The firewall acts as a router: a packet whose hop limit is 0 or 1 is `invalid` and opens nothing.
+  `--bridged` ignores hop limits.
+- A truncated or corrupt capture gives the verdicts of the complete packets, then an error and a
+  non-zero exit status.

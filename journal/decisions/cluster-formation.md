@@ -93,4 +93,117 @@ The log keeps the last version of each of the last 32 tables. A card of an earli
 
 An etcd member that has forgotten an entry could elect a leader without it, so a new quorum includes the newest Raft log. When its host starts, a member waits until the other two have a quorum, or another waiting member's log ends earlier. So the oldest of the three never votes in the first quorum. For example, host2 returns with an old image and host1 missed the last change. host1 starts and host2 waits, so host1 can form a quorum only with host3. The first member of a new cluster starts at once, and so does one that crashes while its host runs.
 
-A member is replaced, once the other two have a quorum, if its data is damaged or a copy, which the marker `etcd-N/original` shows. Without data, it starts only with the right to create the cluster, or if a running member lists it as one that has never run. See [restoring controller peers](../../docs/deployment.md#restoring-controller-peers).
+A member is replaced, once the other two have a quorum, if its data is damaged or a copy, which the marker `etcd-N/original` shows. Without data, it starts only with the right to create the cluster, or if a running member lists it as one that has never run. See [restoring controller peers](../../docs/recovery.md#restoring-controller-peers).
+
+## Details from the manual
+
+The manual stated these rules and figures in full until it was [rewritten](manual-rewrite.md) for 0.4.0.
+
+### Creating a cluster
+
+A host with an empty disk cannot tell a first start from a cluster that it does not hear. So only `flowring init` creates a cluster,
+and `up` runs that step itself only where no earlier cluster can exist:
+
+- on a loopback address;
+- with a key that it generates, because it has no `--key-file`. On several hosts, name the key in the command that runs at boot,
+  or a new disk gets a new key and a cluster of its own;
+- once, with a key that `key generate` wrote on this host. That command leaves `FILE.unused` beside the key, and `up` deletes it.
+  A copy of that file has no effect.
+
+A first `up` that fails can be repeated in the same directory. With a key from another machine or a backup, run `init` once:
+
+```sh
+flowring init --address 192.0.2.1 --key-file cluster.key --controller-peers 192.0.2.2,192.0.2.3
+flowring up --service-cards 4 --interface-cards 1 --total-service-cards 48 --capacity 350M
+```
+
+Never put `init` in a boot script. It asserts that no host runs the cluster.
+
+#### Moving from SQLite to etcd
+
+```sh
+flowring down --no-wait                                       # On every host.
+flowring init --force --controller-peers 192.0.2.2,192.0.2.3  # On the first. Or --metadata-store etcd.
+```
+
+Then run `up` and `join` as before. `init` copies the policy and settings, and moves the old store to `abandoned-store-TIME/`.
+`up` warns about the timeouts that etcd needs longer. To leave etcd, or to change its peers, first save `policy show` and `settings show`,
+and pass the files to `init` as `--policy` and `--settings`. A host that was off meanwhile returns with `join` or `restart --crashed`.
+
+### Restarts
+
+The original `up` or `join` rejoins a running cluster, whether the host's disk is intact, old or empty. The host gets its card ids,
+controller and etcd member back, and the cluster keeps its connections, policy and settings. Returning cards keep their weights and record limits,
+so remove them by force before a smaller machine replaces their host. The command warns about each option that it therefore does not apply, and `up` prints
+the capacity in effect. If it names fewer cards than before, the others are removed.
+
+After a stop of the whole cluster, `up` starts an empty table only when the other hosts have stated that their cards have exited, which `join` does.
+A waiting command says what it waits for, and so does `status`:
+
+| The message | What ends the wait |
+|---|---|
+| `the silent cards of HOST may still hold connections` | `join` on that host, or its link. If it will not return, `card remove --force --host HOST` |
+| `other hosts may still run the cluster` | The link, or `join` or a forced removal for one of the hosts that it names. If it names none, this directory is a copy: when every host has stopped, run `down`, `init --force` and `up` |
+| `the metadata store has no quorum` | `up` or `join` on all three controller hosts. If one will not return, `restart --without-peer ADDRESS` |
+| `this host has no cluster log` | The link to a running member. If every host has stopped, `init`, with the saved policy and settings |
+| `N of M service cards have asked to join` | `join` on further hosts. After you retire a host, lower `--total-service-cards` |
+
+If the cluster has run before, `up` and `join` exit with 0 after 10 s without progress, or half of `--timeout`, and finish the start in the background (`logs/starter.log`).
+So a script can start one host after another, and the last `join` returns when the cluster serves. A host that waits takes the options of a repeated `up`.
+Without a log, `up` waits for its `--timeout` and then fails.
+
+A single host restarts alone, because its directory records that no other has joined. A copy of the directory lacks that record, and only `up` or `join` starts a process in it. An image of the whole disk keeps it,
+and a directory of release 0.3.0 or earlier gets it. So never start the first host from such an image or backup if it is older than the second host.
+
+#### Restoring controller peers
+
+One of the three may return with an empty disk, a backup, a disk image or a snapshot, and no confirmed policy or setting is lost. An image cannot be recognized,
+so once two of them have stopped, the store waits for all three. That also holds while the third keeps running, since it may have been cut off from the last changes.
+Its cards serve meanwhile, but nothing is failed over.
+
+If one host will not return, run `up` or `join` on each other one that has stopped, and then this on either:
+
+```sh
+flowring restart --without-peer 192.0.2.3
+```
+
+It also removes that host's cards by force, unless they are already failed over. If one of the other two has an old disk, the last changes can be lost.
+
+The lost host may be the first. When no controller has answered for 15 s, a peer's `join` uses the options that it saved the last time, in `bootstrap.toml`.
+Such peers continue the cluster with those options, and report its connections as lost. So to change the options in a full restart, run `up` first.
+
+If two or all three return with a copy of the directory, the start waits, because the last changes of the policy and settings may be lost. Choose the newest copies, until two hosts have intact or chosen data, and run on each chosen host:
+
+```sh
+flowring down --no-wait
+flowring init --force  # Keeps the store, and lets this host's etcd member vote.
+```
+
+Then repeat its `up` or `join`. The cluster continues from the newer data of the two. If only one host has any data, start the cluster anew from the saved policy and settings, with empty directories.
+Two or three disk images, or backups of release 0.3.0 or earlier, start without `init`, from the newest data of the three hosts.
+
+#### A second cluster
+
+`init` on a host that is only cut off creates a second cluster. When the link returns, both tables stay, `status` shows `second_cluster`,
+and with SQLite the earlier cluster has no controller. To rejoin it, save `conntrack -L`, stop the second cluster, move the first host's directory aside, repeat `up`,
+and load the listing. To give it up, run `down --no-wait` and `join` on its hosts.
+
+### The cluster directory
+
+| Path | Content |
+|---|---|
+| `cluster.key` | The secret from which every other key is derived. `key rotate` replaces the file |
+| `client.toml` | How clients reach the interface cards. On a host without one, the supervisor and the client commands keep it current. |
+| `host.json` | What `up` or `join` chose: addresses, CPU layout, record limit |
+| `processes/NAME.toml`, `.pid` | A daemon's configuration; its pid and start time. While the processes run, a command from another PID namespace, such as a second container, refuses to start or stop any. `card restart` applies an edit, except of `weight` (use `card set-weight`) and `host` (remove the card, and add one). `down` deletes them. |
+| `processes/etcd-wait.json` | Why this host's etcd member has not started yet |
+| `processes/pending-start.json` | The cards of an `up` or `join`, until they have joined |
+| `logs/NAME.log` | A process's log, not rotated. The controller's says why a card was suspected. |
+| `metadata.db` or `etcd-N/` | The metadata store. With controller peers, `etcd-N/original` shows that it is no copy |
+| `abandoned-store-TIME/` | A metadata store that this host has replaced |
+| `only-host`, `original` | Markers: no other host has joined; the directory is no copy |
+| `initial-policy.nft`, `initial-settings.json` | What `init` leaves for the first start |
+| `started-generation` | The controller's record that the cluster has started, in case the store is lost |
+| `start-policy.nft` | The last `up --policy` |
+| `bootstrap.toml` | The cluster's options at the last `join`, for a start without the first host |
+| `tls/` | The cluster's certificate authority, and this host's certificate and private key. `*.trusted` files record the authorities that each etcd member has loaded |

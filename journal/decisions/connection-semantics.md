@@ -57,3 +57,80 @@ SYN may reuse the tuple.
 `decide_packet` takes about 35 ns for handshake and closing packets in random order, with the policy
 lookup and the benchmark's own random numbers (`bench/conntrack_packet`, shared machine). Other packets
 take `update_steady_record`, which a randomized test compares with it bit for bit.
+
+## Details from the manual
+
+The manual stated these rules and figures in full until it was [rewritten](manual-rewrite.md) for 0.4.0.
+
+### Keys
+
+A key is the zone, the protocol and both endpoints. The client sets the zone; VLAN tags do not.
+
+| Protocol | Endpoints | Opened by |
+|---|---|---|
+| TCP | Addresses and ports | SYN; during pickup also ACK |
+| UDP | Addresses and ports | Any packet |
+| SCTP | Addresses and ports | INIT, HEARTBEAT, HEARTBEAT ACK, SHUTDOWN ACK |
+| ICMP, ICMPv6 queries | Addresses, identifier, type and code | A request: echo, timestamp, information, address mask, node information |
+| GRE | Addresses, and PPTP's call identifier | Any packet |
+| Others (ESP, UDP-Lite, ...) | Addresses | Any packet |
+
+An IPv6 packet with an authentication header (AH) has the key of the protocol behind that header, but rules see only
+`meta l4proto ah`, as in nftables: `tcp dport 22` does not match it. A policy load sees a connection as rules saw its first
+packet. If that had the header, a packet without it in the same direction ends the connection, and is decided as a first one.
+These connections take a slower path. In IPv4, AH is one of the other protocols.
+
+An ICMP error is `related` if the packet that it quotes has a record and the error is addressed to
+that packet's sender. It neither creates nor refreshes a record. A bridged ICMPv6 redirect counts as an error
+if it has a link-local source, hop limit 255, and the quoted packet as its first option. Any other is `invalid`.
+ICMPv6 neighbor and multicast discovery is untracked.
+
+### Checksums
+
+The bridge verifies checksums unless its device has. `replay --verify-checksums` and the
+client library do so on request.
+
+| Checksum | Verified for | If it is bad |
+|---|---|---|
+| IPv4 header | Every packet | `drop invalid` under every policy |
+| TCP | SYN, FIN and RST; every packet during pickup | `ct state invalid`; no record changes |
+| UDP (unless it is 0), ICMP, ICMPv6 | Every packet | The same |
+| SCTP | Packets with a chunk that can change a record; every packet during pickup | The same |
+
+A transport checksum is not verified in a packet that the capture cut short,
+or behind an IPv6 routing header with segments left. A client learns of pickup at its next poll, and
+`replay` ignores it.
+
+### Idle timeouts
+
+Every valid packet restarts the timer, except the ignored TCP and SCTP packets, as in Linux. `flowring settings` changes these at run time.
+A lower timeout applies to existing records, and a higher one revives none.
+
+A record **expires** `max_hold_ms` after its timeout, so a packet that was submitted in time finds it even after a failover. With the defaults,
+a replied UDP flow that has been idle for 120.5 s is listed with 0 s, and its next packet continues it. From 121 s on it is gone for
+packets and listings alike; with etcd, from 123 s.
+
+| Record | Default |
+|---|---|
+| TCP, handshake incomplete | 10 s |
+| TCP, established | 7,440 s |
+| TCP, FIN from one side | 240 s |
+| TCP, FIN from both sides, or RST | 10 s |
+| TCP, FIN from both sides, and then a segment after 3 s of silence: a host is retransmitting | 240 s |
+| TCP, picked up and unreplied | 300 s |
+| UDP, unreplied | 30 s |
+| UDP, replied | 120 s |
+| UDP to port 53, after its first reply | 10 s |
+| SCTP, `CLOSED`: after the first INIT, an ABORT or a SHUTDOWN COMPLETE | 10 s |
+| SCTP, each further step of the handshake or the shutdown | 3 s |
+| SCTP, `ESTABLISHED` | 210 s |
+| SCTP, `HEARTBEAT_SENT` | 30 s |
+| ICMP query | 30 s |
+| Other protocols | 600 s |
+
+UDP to port 53 is usually one query and its answer. A further packet, as in a tunnel, gives the record the unreplied timeout, and one
+over 2 s after the first packet gives it the replied timeout, as in Linux. No stage is shorter than `dns_timeout_ms`.
+
+A per-port timeout replaces the established TCP or SCTP timeout, or all UDP timeouts, of
+connections opened to that port. Every timeout must exceed `max_hold_ms`. An SCTP timeout that a new
+`max_hold_ms` reaches becomes twice that value.

@@ -74,3 +74,101 @@ Removing the check for a complete copy, or for an unchanged rewrite, did not, so
 
 It stays 0. conntrack(8) warns about lost events, continues, and exits with 0 at SIGINT or SIGTERM, and the manual has always promised its exit codes.
 The stream has no end at which it could be complete, each gap is reported on standard error, and a code of 1 would mark a routine stop of a service as failed.
+
+## Details from the manual
+
+The manual stated these rules and figures in full until it was [rewritten](manual-rewrite.md) for 0.4.0.
+
+### Filters
+
+A record must match every filter. The cards evaluate them.
+
+| Option | Matches |
+|---|---|
+| `-s`, `--src`, `-d`, `--dst` | `ADDRESS[/PREFIX]` of the original direction; `--mask-src` and `--mask-dst` add a mask |
+| `-r`, `--reply-src`, `-q`, `--reply-dst` | The same of the reply direction |
+| `--address-file FILE` | One of the file's addresses or prefixes at either end; only with `-L` and `-D` |
+| `-f`, `--family` | `ipv4` or `ipv6` |
+| `-p`, `--proto` | `tcp`, `udp`, `icmp`, `icmpv6`, `sctp`, `gre`, another name in `/etc/protocols`, or a number. `mptcp` means `tcp` |
+| `--sport`, `--dport`, `--reply-port-src`, `--reply-port-dst` | A port; needs `-p tcp`, `udp` or `sctp` |
+| `--srckey`, `--dstkey`, `--reply-key-src`, `--reply-key-dst` | A key; needs `-p gre` |
+| `--icmp-type`, `--icmp-code`, `--icmp-id`, and `--icmpv6-…` | The request; needs `-p icmp` or `icmpv6` |
+| `--state` | With `-p tcp`: `SYN_SENT`, `SYN_SENT2` (or `LISTEN`), `SYN_RECV`, `ESTABLISHED`, `FIN_WAIT`, `CLOSE_WAIT`, `LAST_ACK`, `TIME_WAIT` or `CLOSE`. With `-p sctp`: `CLOSED`, `COOKIE_WAIT`, `COOKIE_ECHOED`, `ESTABLISHED`, `SHUTDOWN_SENT`, `SHUTDOWN_RECD`, `SHUTDOWN_ACK_SENT` or `HEARTBEAT_SENT` |
+| `-u`, `--status` | A list of `ASSURED`, `SEEN_REPLY`, `UNREPLIED` and `UNSET`. No record has `EXPECTED`, `FIXED_TIMEOUT` or `OFFLOAD` |
+| `-w`, `--zone` | The zone |
+| `-m`, `--mark` | Every record has the mark 0 |
+
+### Output
+
+`-o` takes a list of `extended` (adds the family), `id` (adds a hash of the tuple), `timestamp` (when the command received an event),
+`save` (the options that recreate the record, here or in Linux) and `json`. `--json` is the same as
+`-o json`, and prints one object per line:
+
+```json
+{"family":"ipv4","protocol":"tcp","source_address":"100.64.0.1","destination_address":"203.0.113.1","protocol_number":6,"source_port":40000,"destination_port":443,"state":"ESTABLISHED","zone":0,"timeout_s":7439,"replied":true,"assured":true}
+```
+
+ICMP has `icmp_type`, `icmp_code` and `icmp_id` in place of ports. `-E` adds `event` and, on
+request, `timestamp`. `-G` adds `owner`, `replicas`, `rule_line` and `rule`, and `rule_file` for an included file.
+
+A record that has devices ends with those of its original direction, in JSON as members of the same names, and in `-o save` after `#`.
+Events have none. In a name, `%XX` stands for a space, one of `"%=\`, or a byte that is not printable ASCII.
+
+```
+udp      17 29 src=100.64.0.1 ... dport=5000 mark=0 use=1 iifname=inside iifgroup=1 oifname=outside oifgroup=2
+```
+
+In `-S`, `cpu` is the card id. The others count verdicts: `found` is accept/established, `insert`
+is accept/new, `invalid` is drop/invalid plus drop/unknown, `drop` is refused and `error` is
+timeout. The remaining fields are 0.
+
+### Listing and deleting
+
+- A connection that exists throughout a listing appears exactly once, also while cards join, leave
+  or fail. One that opens or ends meanwhile appears at most once. The order is arbitrary.
+- A listing refreshes no timer, and omits records that have expired or that the policy now denies.
+  In its last `max_hold_ms` a record is listed with 0 s, and loading that line does not prolong it.
+- Memory is bounded, and a blocked pipe pauses the scan. Cards keep no state for it.
+- A card reads about 240 records between two batches of packets, with at most 20% of a core while it
+  has traffic.
+- If a partition has no complete owner for 30 s, the command says that its result is incomplete and
+  exits with 1.
+- `-D` and `-F` list, then delete by tuple, as conntrack(8) does. A connection that reuses the tuple
+  in between is deleted too. A UDP flow that the policy admits returns with its next packet.
+
+### Events
+
+```sh
+flowring conntrack -E -e NEW,DESTROY -s 100.64.0.0/10 -o timestamp
+```
+
+The command prints `listening on every service card` to standard error once every card has its
+subscription, and subscribes to cards that join.
+
+| Event | When |
+|---|---|
+| `NEW` | A record is created. Reuse of a tuple gives `DESTROY`, then `NEW`. |
+| `UPDATE` | The first reply is seen, or the TCP or SCTP state changes, except to `CLOSE_WAIT`. |
+| `DESTROY` | A record is deleted. For expiry and policy changes that can be about 10 s late. |
+
+Moves and failovers give no event. Events of one card are in order. They are sent when the owner
+writes, without waiting for the replica, so those of the moments before a failover can be repeated
+by the new owner.
+
+No verdict waits for a reader. Events that exceed `--buffer-size` (16 MB, at 48 bytes each) or a
+card's link are discarded, and the summary says `N flow events have been missed`. Where the number
+is unknown, a warning names the card at once: it stopped, it wrote records before it had the
+subscription, or it dropped a reader that was silent for 10 s. The flow log keeps each `DESTROY` until it is written.
+
+### Differences from conntrack(8)
+
+- There is no `-U`, no table but `conntrack`, and no NAT, label, accounting or XML output. Addresses
+  are numeric.
+- `mark=0 use=1` is constant. Loading ignores marks, labels and SCTP tags, and `-o save` prints the
+  tags as 0. A file cannot contain `-D`, `-U` or `-F`.
+- A connection that only one side has closed is never shown as `LAST_ACK` or `TIME_WAIT`, which Linux does after a retransmitted FIN. It stays `CLOSE_WAIT`.
+- A loaded TCP record is replied in every state but `SYN_SENT` and `CLOSE`.
+- A replied flow other than TCP or SCTP is `[ASSURED]` at once, unless it is ICMP, or UDP to port 53 that has not lasted 2 s. The flag is
+  informational, since no record is ever evicted.
+
+`bench/conntrack.py` times each operation, and the verdict latency beside it.

@@ -120,7 +120,7 @@ The leader waits longer where a failover would not help:
 | Over a quarter of the members, not all on one of several hosts, have just sent a heartbeat late, as on busy CPUs or guests with steal time | Four times that delay, up to half of `heartbeat_timeout_ms`. Longer stalls get twice their length |
 | Another host has survived a failover within `heartbeat_timeout_ms`, and the repair continues. Its cards are all busy with that entry | Half of `heartbeat_timeout_ms` |
 | The card's process is runnable on the leader's host, its probe replies are late, or it grants leases but acknowledges nothing | Up to `max_stall_ms` |
-| The link is [congested](../../docs/deployment.md#congestion) | Its queueing delay. A card reports no peer while their data still moves |
+| The link is [congested](host-path.md#congestion) | Its queueing delay. A card reports no peer while their data still moves |
 | A suspected service card has turned out to be alive | Twice `suspicion_timeout_ms`, doubling with each further one, until the rebalancing ends. At most `max_stall_ms` once every partition has two copies |
 
 ### Cuts

@@ -90,3 +90,40 @@ The reason is derived from the status, not from each command's state. Nearly all
 them, `status --json` and the message of `repair_blocked`. A forced removal still waits for another silent host, because that host may return with the connections.
 
 The packet and write paths are unchanged.
+
+## Details from the manual
+
+The manual stated these rules and figures in full until it was [rewritten](manual-rewrite.md) for 0.4.0.
+
+### Failure domains
+
+Hosts that can fail together, such as a rack, a chassis or a nearby site, should name one failure domain. A connection's two copies
+then go to different domains, and the crash or isolation of a whole domain loses no saved connection.
+That needs three things, and `status` warns about all but the CPU time and the interface cards:
+
+- No domain has over 55.7% of the service cards' weight, and each leaves at least two service cards outside it.
+- The three controllers, with their etcd members, are in three domains.
+- The other domains have the interface cards, CPU time and capacity for all the load. Of two sites, the survivor holds both copies
+  of every connection, so give `--capacity` twice the connections.
+
+Two sites need a third location for one controller, which runs without cards:
+
+```sh
+# On 192.0.2.1, in the first site:
+flowring up --address 192.0.2.1 --key-file cluster.key --failure-domain east --service-cards 4 \
+  --total-service-cards 16 --controller-peers 192.0.2.3,192.0.2.5
+# On 192.0.2.2; and with `west` on 192.0.2.3 and 192.0.2.4:
+flowring join 192.0.2.1 --key-file cluster.key --failure-domain east --service-cards 4
+# On 192.0.2.5, in the third location:
+flowring join 192.0.2.1 --key-file cluster.key --service-cards 0 --interface-cards 0
+```
+
+Every write then waits for one round trip between the sites. If only the link between them fails, one site serves, and the other's
+cards are suspected until it returns. A site that is cut off keeps its copies as backups.
+
+To give a running cluster domains, run `flowring card set-failure-domain NAME` on one host after another. Each command moves
+replicas, and returns when that has ended. The host's directory keeps the name, and a later `up` or `join` changes it only if it has
+`--failure-domain`. Under a service manager, set `failure_domain` in each of the host's files, and restart one of its daemons.
+A host without a name is a domain of its own, which has the host's name.
+
+`card drain`, `resume` and `remove` take `--failure-domain NAME`. After the loss of a rack, `card remove --force --failure-domain NAME` forgets all its hosts.

@@ -11,7 +11,7 @@ programs, and `scripts/install_packages.sh bench`, run before it, installs the p
 156 M packets/s within half an hour. Figures are of commit e65c879, or of 5c5c7e7 where marked †. Interrupts stop each core for
 30–70 µs about 400 times a second, a kernel thread takes one core for up to 36 ms each second, and the host takes
 4 s per GiB to back fresh memory. Figures for [several hosts](../../docs/deployment.md),
-[real frames](../../docs/bridge.md#performance), [balance](ring-planner.md#measured-balance) and [policies](../../docs/policy.md#cost) are on their own pages.
+[real frames](figures-of-0.2.0.md#the-bridge), [balance](ring-planner.md#measured-balance) and [policies](policy-classifier.md#cost) are on their own pages.
 
 | Layout | Service + interface cards | Cores of the cards, of the generator | Connections |
 |---|---|---|---|

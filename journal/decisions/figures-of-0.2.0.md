@@ -176,8 +176,8 @@ programs, and `scripts/install_packages.sh bench`, run before it, installs the p
 
 **A figure is one run unless several are given, and the machines' speed differs by a factor of two or more.** AMD guests gave
 [higher rates](figures-of-0.2.0.md), so compare only with the runs of 0.1.0 beside a figure, which alternated with it. A figure with † is from a period in which
-the host took up to 27% of the guest's CPU time. Figures for [several hosts](../../docs/deployment.md), [real frames](../../docs/bridge.md#performance),
-[balance](ring-planner.md#measured-balance) and [policies](../../docs/policy.md#cost) are on their own pages.
+the host took up to 27% of the guest's CPU time. Figures for [several hosts](../../docs/deployment.md), [real frames](figures-of-0.2.0.md#the-bridge),
+[balance](ring-planner.md#measured-balance) and [policies](policy-classifier.md#cost) are on their own pages.
 
 | Layout | Service + interface cards | Cores of the cards, of the generator | Connections |
 |---|---|---|---|

@@ -78,6 +78,46 @@ Reading and deleting a record took the cards 160 to 350 ns. A backlog has long l
 Under live `short-tcp` traffic on four cards, alternating runs saved 0.65, 1.05 and 1.07 M connections a second without an exporter, and 0.87, 1.07 and 0.94 M with IPFIX over TCP.
 None of 24 M records was lost. The machine's load hides the difference, and it could not open 2 M connections a second, so that sustained rate is not measured.
 
+## Details from the manual
+
+The manual stated these rules and figures in full until it was [rewritten](manual-rewrite.md) for 0.4.0.
+
+### Logged packets
+
+A rule such as `tcp dport 23 limit rate 10/second log prefix "telnet: " drop` gives each name a record with `event` `log`. It has the packet's own direction,
+`prefix` (`selectorName`), `rule_line` (`selectorId`), `verdict` (`firewallEvent`) and its devices (`interfaceName` and its reverse).
+These records have a separate buffer, an eighth as large, and yield to connections. `LOST_LOG` counts the discarded ones; a crash can lower that count.
+
+### Names
+
+The first run registers its `--name`, by default `default`. From then on the cluster keeps every record until a process of that name has
+written it, and a later run resumes. Up to four names each get the whole log.
+
+```console
+$ flowring export list
+NAME             STATE        BUFFERED   BUFFER         LOST     LOST_LOG
+default          stopped        181204      12%            0            0
+$ flowring export forget default          # Discards its records.
+```
+
+`--share 1/4` to `--share 4/4` divide a name's partitions among four processes, on any hosts of the cluster.
+On a busy AMD EPYC, one process wrote a backlog at 3.2 M records a second as IPFIX over TCP, 1.1 M as JSON and 0.7 M as syslog (`bench/flow_log.py`).
+Beside a saturated 48 + 12 cards, it exported 2 M records a second for 10 s without loss, at 63 to 83% of the packet rate.
+A second process for the same partitions waits, and takes over 3 s after the first stops, or once its output has been blocked for 30 s.
+
+### Guarantees
+
+- **No loss** through moves, rolling restarts, exporter restarts, or the crash of one card, host or exporter. A record is kept on both copies of its partition
+  until the file is synchronized, or the TCP collector's host has acknowledged it. Over UDP, IPFIX sequence numbers show gaps.
+- **Duplicates** follow only a crash, a failover, or an output that breaks or stays blocked, at a stop for 5 s. If two owners of a partition fail in a row, a connection can have two `end` records.
+- **No verdict waits.** Each service card has a buffer for each name: 16 bytes per record of its limit and at least 32 MiB, or `flow_log_buffer_kib`.
+  A record takes 80 bytes on each of two cards, so the cluster buffers about a fifth of its capacity. A card allocates that memory, and up to 25% more, only once records wait, so leave room for it beside the table.
+- **A full buffer** discards new records. `LOST` counts them exactly, and health is critical until five minutes after the last. Interim records are skipped once a quarter is used.
+
+`flowring down` and a lost partition discard waiting records, and open connections then get no `end` record.
+To keep them, run `conntrack -F` before the stop, and wait until `BUFFERED` is 0. A flush or a policy can end connections faster than an exporter writes,
+so first raise `flow_log_buffer_kib` to a quarter of the connections per service card, such as 250000 for a million.
+
 ## As built in 0.4.0
 
 ### Positions

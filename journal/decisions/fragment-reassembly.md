@@ -87,6 +87,43 @@ The fragments at the owner cannot tell a lost fragment from one that waits for a
 With exactly three, 1 of 3,000 seeds lost a spread datagram: a one-way cut of a single link took 4.6 suspicion timeouts to resolve. That needs a `suspicion_timeout_ms` above 100. From 250 on,
 `max_hold_ms` is four suspicion timeouts, so such a cut fails unfragmented packets too. The simulator excuses it only with the short timeout, and after such a cut.
 
+## Details from the manual
+
+The manual stated these rules and figures in full until it was [rewritten](manual-rewrite.md) for 0.4.0.
+
+### Fragments
+
+No fragment gets a verdict, and no record changes, until its datagram is complete. The datagram is then decided and
+counted as one packet, and all its fragments get that verdict. They may arrive in any order and through any clients. Only
+headers are reassembled: payloads stay in the client.
+
+A datagram that is complete at one client takes the position of its last fragment to arrive. For example, after
+*first fragment, packet A, second fragment, packet B* of one connection, the order is A, the datagram, B. A datagram that is spread
+over clients is reassembled on a service card. That takes 2 ms and two more round trips, and
+later packets can overtake it.
+
+Fragments on different device paths belong to one datagram if their input devices have the same group, and no
+device match of the policy distinguishes the paths. Firewalls in series may have the same zone and groups.
+
+Irregular fragments are treated as in Linux:
+
+| Case | Result |
+|---|---|
+| The datagram is incomplete for seven eighths of `max_hold_ms` (875 ms by default), because a failure can delay a fragment as long as any packet | Its fragments are orphans: `drop unknown`. After a failover they can get `timeout` |
+| A fragment repeats one exactly | It gets the verdict, except a first fragment at another client. After the datagram is complete, it starts another |
+| A fragment has no new bytes, and lies within one fragment, or within adjacent ones that arrived in order | It alone is `drop invalid` |
+| Fragments overlap otherwise; the datagram exceeds 65,535 bytes; only some fragments are ECN-capable | The fragments so far are `drop invalid` |
+| A fragment is empty, or disagrees on the datagram's end | The same for IPv4. For IPv6 it alone is dropped |
+| An IPv4 fragment other than the last is not a multiple of 8 bytes | The excess bytes are ignored |
+| An IPv6 first fragment ends within its TCP header | It is `invalid` at once, and the others are orphans |
+
+An identifier is free again once its datagram is complete at one client, or once all fragments of a spread datagram have their verdicts.
+Until then, the next datagram's fragments join the older one, as they do in Linux and at their receiver. The result has the verdict of its first
+fragment, or is `invalid` by its checksum.
+
+If over 32,768 fragments wait for a missing one at a client, or 16,384 on a service card, those that have waited
+longest are `refused overload`. The service cards count them as `evicted_fragment_count`, and orphans as `orphan_fragment_count`.
+
 ## As built in 0.4.0
 
 ### Requests and their timeouts

@@ -199,7 +199,7 @@ bench/run.py T2 --duration 20 --generate-arguments='--workers 4 --window 32768'
 bench/run.py T5 --mtu 9000 --output reports.json
 ```
 
-[overload.md](../../docs/overload.md) describes the targets for floods and uneven load, [bridge.md](../../docs/bridge.md#performance) `T13`, and
+[overload.md](../../docs/overload.md) describes the targets for floods and uneven load, [bridge.md](figures-of-0.2.0.md#the-bridge) `T13`, and
 [testing.md](../../docs/testing.md) `T6`, `T7`, `single-faults` and `soak`.
 The empty echo is the build target `link_echo`. The target `traffic_generator_bench` measures the
 generator alone.

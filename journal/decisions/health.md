@@ -62,3 +62,93 @@ moved count and the total, so the page, `status` and a new leader agree.
 - The four events of an automatic restart scrolled the failure out of view. Failures now have their own list.
 - The leader changed at the end of that outage, which left the page on a follower. A follower now links to
   the leader. It does not redirect, because behind an SSH tunnel the leader's address is unreachable.
+
+## Details from the manual
+
+The manual stated these rules and figures in full until it was [rewritten](manual-rewrite.md) for 0.4.0.
+
+### Health
+
+The leader assesses the cluster in one function. `flowring status`, its JSON, the
+metrics, the alerts and the dashboard all show that result: a state, and a sentence with the cause of each problem.
+The state is `critical` or `warning` by the worst problem, and otherwise `rebalancing` or `healthy`.
+operations.md says what to do.
+
+| Kind | Severity | Condition |
+|---|---|---|
+| `not_started`, `no_leader` | critical | The start waits; no controller leads. Only `status` shows these: the command names the cause in its error, and exits with 1. |
+| `store_unavailable` | critical | The metadata store does not commit, so no card can fail over. |
+| `policy_sets_lost` | critical | No service card can join, because every copy of a large set is lost. Load the policy again. |
+| `second_cluster` | critical | Service cards on a `host` belong to an earlier cluster with this key and controller address. |
+| `packets_failing` | critical | A packet was refused or timed out in the last 10 s. One problem per `action` and `reason`. |
+| `partitions_lost` | critical | Connections were lost in the last 15 minutes, and since the cluster started. |
+| `repair_blocked` | critical | Partitions lack two copies, and there is no store, leader, reachable copy or second card, or no progress for 10 s. Or the leader hears too few cards to fail over. |
+| `no_interface_card` | critical | No standalone interface card is reachable. |
+| `bridge_down` | critical | A `bridge` does not forward. |
+| `bridge_bypassed` | critical | The kernel also forwards the frames of a `bridge`, whatever their verdicts. |
+| `flow_records_lost` | critical | The flow log's buffer for an `exporter` has overflowed in the last 5 minutes, or is still full. |
+| `exporter_behind` | warning | An `exporter` does not read all partitions, or half of its buffer is used. |
+| `repairing` | warning | Partitions lack two copies, and the repair proceeds. |
+| `store_disk_full` | warning | The store uses its reserve. |
+| `store_member_down` | warning | An etcd member has answered none of the leader's reads for 3 s. |
+| `controller_missing` | warning | The controller at a configured `endpoint` has never joined, or is no longer listed. |
+| `supervisor_down` | warning | Neither the supervisor of a `host` nor its guard runs. `--no-restart` exempts a host. |
+| `too_few_service_cards` | warning | Fewer than three are listed, so the next failure leaves no card for the second copies. |
+| `single_card_outside_host` | warning | A failure of this `host` would leave one service card, which opens and closes no connection. A cluster on one host is exempt. |
+| `single_card_outside_domain` | warning | The same for a named `failure_domain`. |
+| `domain_too_large` | warning | A `failure_domain`, by default a host, has over 55.7% of the weight, so its failure would lose connections. After `card drain`, these three problems count only the other cards; a restart changes none of them. A cluster on one host is exempt. |
+| `controllers_in_one_domain`, `store_in_one_domain` | warning | A `failure_domain` has every controller, or at least half of the etcd members, so its failure would not be failed over. Only clusters that name a domain, and have two or more, get these. An etcd member counts in the domain of the card or controller with its IP address. |
+| `table_nearly_full`, `quota_nearly_full` | warning | A card has over 85% of its record limit, or of its quota of unconfirmed records. |
+| `syn_flood` | warning | In the last 10 s, SYNs were challenged, or admitted by a proof. The message has the counts. |
+| `capacity_limited_by_memory` | warning | A `host` lacks the memory for the repair of a failure, so the capacity is lower than configured. |
+| `survivors_lack_capacity` | warning | The cards outside the largest `failure_domain`, by default a host, could not hold the present connections within their record limits. Its failure would lose none, but new ones would be refused. |
+| `card_down`, `card_slow` | warning | A `card` or controller on a `host` is suspected, dead, or silent for twice `heartbeat_timeout_ms`; it is slow. Embedded cards are exempt. While packets wait for a silent service card, no card that answers is called slow. |
+| `hot_connection` | warning | One connection is too hot for any placement. |
+| `bridge_losing_frames` | warning | A `bridge` lost frames with this `outcome` in the last 10 s. |
+
+`packets_failing` counts the verdicts of the reachable interface cards, embedded ones included. A
+timeout that a client's library decides by itself is not among them.
+
+While cards refuse new connections, `status` and the dashboard name the five **most refused sources and
+destinations**: IPv4 addresses or IPv6 /64 prefixes, over all zones. Each service card keeps a random sample of
+at most 256 of its refusals per 2 s, so the rates are estimates, and an address needs about 3% of a card's refusals.
+Packets that an interface card refuses are not sampled. The addresses are not metrics, because a flood
+would choose the labels.
+
+They also count the **limited subscribers**, which are at a limit of the policy, and name up to five with their sets and their packets over it.
+
+### Events
+
+Controllers keep the last 100 failures and losses, and the last 100 other changes and rebalances. The
+dashboard and `status --json` have all of them, and `status` prints the last four of each kind:
+
+```
+TIME                 EVENT
+2027-01-08 19:05:07  a rebalance started; 1240 partitions moved in 0.05 s
+2027-01-08 19:05:07  service card 103 is dead: its process exited; no connection was lost; two copies were back 0.06 s after the failover
+```
+
+Events are derived from the cluster log, so they outlast restarts of cards, of controllers and of the
+cluster, but not the loss of the metadata store. Their times are the leader's when it wrote the entry: a card
+that fails during an outage of the store is dated at its failover. Failures whose repairs overlap share
+their losses and their end. The exit of a process that `flowring card restart ID` stops is no failure.
+Floods and outages of the store are not events; the metrics have their history.
+
+### Dashboard
+
+```sh
+flowring dashboard    # prints http://127.0.0.1:PORT/#token=...
+```
+
+!The dashboard while a card joins
+
+- The URL is the leading controller's. Any other controller links to the leader's page. If the
+  controller is down, run the command again.
+- The header shows the data's age. When an answer is 2 s late, the state becomes "Unknown" and the page is dimmed.
+  The charts shade the times without an answer from the controller or from an active interface card, and those in which one joins or exits.
+- Off loopback the controller uses HTTPS: make the browser trust `tls/ca.pem` of the cluster
+  directory. Use a separate browser profile, because every holder of the cluster key can sign with it.
+- The page loads nothing from elsewhere. It polls once a second (every 4 s with 1,000 cards) while it
+  is visible, and keeps five minutes of history.
+- With many cards, the load chart is sorted by load. The table shows 100 rows, failed cards first;
+  sort or filter it to find others.

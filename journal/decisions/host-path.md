@@ -195,6 +195,50 @@ shells would. Twelve guests repeated that growth once for each row.
 A process cannot join another session. The supervisor could start added cards, but not clients, so that was not built, and the deployment steps disable autogroups.
 Earlier runs across hosts probably had separate sessions too.
 
+## Details from the manual
+
+The manual stated these rules and figures in full until it was [rewritten](manual-rewrite.md) for 0.4.0.
+
+### Relays
+
+Every interface card has a link to every service card, so their own datagrams would shrink as the cluster grows.
+Instead, each host runs relays, and all messages between two hosts share one reliable, authenticated UDP link. Leases,
+probes and log entries overtake packets on it, and a slow card delays no other. A relay holds no records.
+
+Off loopback, `up` chooses one relay per 8 cores and at least two, from port 7403, and `join` starts the same. The
+pairs of hosts are divided among them. When one fails, the next takes over its links until it returns, and the cards
+retransmit what it lost, so no packet is applied twice:
+
+| Failure of a relay | Takeover |
+|---|---|
+| It exits | At once |
+| It is paused, or its port is blocked | Within about 100 ms, once another relay of its host answers. A stall of the whole host moves nothing. |
+| It stalls repeatedly | After one stall of about 60 ms, until it has answered promptly for 1 s |
+| It is the host's last one | The host is cut off until the supervisor restarts it |
+
+Datagrams that are not full leave a host at `--relay-datagram-rate`, 10k a second, so with 50 hosts a message waits up to
+5 ms. Raise the rate on a network that carries more datagrams. `--relay-port 0` selects direct links, which save two hops
+in a cluster of a few cards. `--relay-port N` without `--relay-count` runs a single relay.
+
+Under a service manager, set `relay_port` and `relay_count` alike in every daemon's file, and run
+`flowring relay --address IP --port N --count N --index I --mtu N --key-file FILE` for each index from 0.
+
+### Congestion
+
+| Queueing delay on a link | Reaction |
+|---|---|
+| Over 6 ms, or 15 ms in a repair, on top of up to 12 ms that the link has without copies | Copies between hosts slow down, to 15,600 records a second per card at the least. They start at that rate, and double it every 250 ms while no link queues. |
+| Over 30 ms for a whole round trip | The link's window shrinks. The backlog moves to the interface card, which can refuse packets. |
+| Over a quarter of `suspicion_timeout_ms`, while data still moves | A card does not report its peer as overdue. It counts that in `congested_overdue_count`. |
+
+At the peak, a repair of 3 M records across the measured hosts took 1.4 to 6.3 s, and once over 9.8 s. A second crash in that time loses connections.
+
+A link whose path drops large packets sends packets of at most 1,200 bytes, and tries `--mtu` again every 2 s. The TCP connections of etcd and of commands need `net.ipv4.tcp_mtu_probing=1` on such a path, which is a known issue.
+
+A cut link moves no data, so it is still reported. A paused card behind a relay whose queueing delay stays
+over a third of the suspicion timeout is suspected only after `heartbeat_timeout_ms`. A host that stalls for longer than the suspicion
+timeout is suspected. One that is much slower than the others is failed over.
+
 ## Delays of 200 ms beside an echo of 60
 
 At 70% of the peak on six guests, packets waited about 210 ms every few seconds, without any event. I suspected `RelayedStream`'s probe timer or the lease, which both

@@ -51,3 +51,52 @@ also makes them from threads and processes without a launcher. They now block it
 | Running hosts without cards missed the new key, in 3 of 6 cases. They ask every 3 s, and both keys were accepted for 2.5 s | The first step lasts that interval longer. Such a host that is down is still not named, because no member reports it |
 | The silent embedded card of a crashed host blocked the command for the member's retention time | A silent card counts as unreachable |
 | A rotation without a flag undid a simultaneous `--encrypt-links`, in 2 of 3 runs | It follows the newest key's mode. Only the tester's script covers this |
+
+## Details from the manual
+
+The manual stated these rules and figures in full until it was [rewritten](manual-rewrite.md) for 0.4.0.
+
+### Changing the key
+
+Run this on any host. Traffic continues.
+
+```console
+$ flowring key rotate
+distributing key generation 1
+switching to key generation 1
+retiring the key before generation 1
+the cluster accepts only key generation 1, and its links are not encrypted
+host edge4 (192.0.2.4) is down: copy /var/lib/flowring/cluster.key to it before it starts
+```
+
+Each step begins when every running member has finished the one before. The supervisors fetch the key over TLS and
+replace their `cluster.key`, which every process rereads. The etcd members restart twice, one at a time. If a
+controller host is down, each restart delays commands and failovers until etcd has a quorum again. If the command is interrupted, both keys work until you repeat it.
+
+The command says what it waits for, and gives up after `--timeout` seconds in one step:
+
+| It waits for | Do this |
+|---|---|
+| A host started with `--no-restart` | Run `flowring key follow` there until the rotation ends |
+| Daemons that cannot write their key file | Copy the command's `cluster.key` over theirs, in each of the three steps |
+| A client with its own copy of the key | Copy the file to it. It needs no restart |
+
+Afterwards, copy the file to the hosts that were down, to clients that were idle, and to your backup. Give scripts the
+new `flowring key token` and `tls/ca.pem`. Named tokens stay valid. An older `--key-file` does not undo a rotation.
+
+The old key then opens no link, no HTTP route and no etcd member. A rotation has limits:
+
+- The flow hash keeps its key, which is the file's `identity` line. The old key's holder can still aim connections
+  at one card, and compute the answers to SYN challenges.
+- Until the last step, the old key can fetch the new one, and it can create named tokens. If an attacker may be
+  connected, block it first, and check `key token list`.
+- Recorded traffic stays readable with the old key, and open shared memory links stay open.
+
+### Shared memory links
+
+Processes of one host, user and network namespace exchange messages through memory files that have
+no path (`memfd_create`). The kernel frees them with their last process, also after `SIGKILL`.
+
+The files are passed over an abstract Unix socket whose name is derived from the cluster key. Each
+side checks that the other has the same user ID and proves that it has the key. A failure increments
+`shared_memory_rejected_handshakes`. Processes that cannot share memory use UDP.

@@ -99,3 +99,44 @@ The hasher tests the new bit in the comparison that finds ICMP, and unrolling th
 
 It refuses the packet that would take a flow to port 53 to its next stage, as it refuses a first reply. Passing it would promise a timeout that a rollback undoes.
 A flow that has reached the last stage passes.
+
+## Details from the manual
+
+The manual stated these rules and figures in full until it was [rewritten](manual-rewrite.md) for 0.4.0.
+
+### Differences from Linux
+
+| Case | Linux | Flowring |
+|---|---|---|
+| Expiry | At the timeout | `max_hold_ms` later |
+| Checksums | Verified by default | Only some are verified |
+| Acknowledgement of data that the firewall never saw | Not used for RST validation | Used if less than 2^30 ahead, because a record has no segment ends |
+| Right RST at the segment end, after an older or opposite segment | Stays open for 300 s | Closes |
+| Right RST at the segment end that is behind the acknowledgements of the tuple's previous connection | `invalid` | Passes |
+| Inexact RST on an established connection | The timeout falls to 300 s | It keeps its timeout |
+| Server's RST with wrong numbers in `SYN_RECV` | Goes to `CLOSE` or stays in `SYN_RECV`, depending on the kernel's build | Stays in `SYN_RECV`. With the ACK flag it goes to `CLOSE`, but gets the established timeout if the handshake continues |
+| Wrong RST after a FIN or a repeated SYN | The record expires in 10 s | It keeps its timeout |
+| SYN and SYN-ACK on an established or half-closed connection | Returns to `SYN_RECV` | Gives the same verdicts, but is listed and expires as `ESTABLISHED`, so duplicates cannot shorten its timeout |
+| First fragment that ends within its SCTP chunks, or within the headers that its ICMP error quotes | Reassembled | Decided by that fragment's bytes |
+| Fragment that is not last and not a multiple of 8 bytes, in IPv6 or within the first 24 bytes of IPv4 | IPv6: not reassembled, and decided alone. IPv4: shortened | Its datagram is dropped |
+| Malformed packet without AH from a client that opened with it | `invalid`, and ends the connection | `invalid` |
+| SCTP packet with several control chunks | Applies each | Applies the one with the greatest effect, and checks the tag as for that one. A HEARTBEAT ACK or SHUTDOWN ACK is `new` without a record even if data accompanies it |
+| SCTP handshake in the reply direction, on a closing or closed record; a SYN or INIT that reuses a record through other devices | `established` | Dropped if the policy denies it as `new` |
+| SCTP INIT ACK, COOKIE ECHO, ERROR or SHUTDOWN with the tag 0 and no record | `new` | `unknown` |
+
+With random TCP flags, none of 1.4 M packets differs from a Linux 7.3 that stays in `SYN_RECV`. With loss, duplication and reordering around a
+reused tuple, 43 of 160,124 do, and 100 with a failover in each flow. The journal says why each row remains.
+
+These default timeouts differ on purpose:
+
+| Record | Linux | Flowring | Reason |
+|---|---|---|---|
+| TCP `SYN_SENT`, `SYN_RECV` | 120 s, 60 s | 10 s | A flood holds fewer records; a retransmitted SYN restarts the timer |
+| TCP `ESTABLISHED` | 432,000 s | 7,440 s | Frees abandoned connections, and still exceeds the usual keepalive time of 7,200 s |
+| TCP with unacknowledged or retransmitted data | 300 s | That of its state | Windows are not tracked |
+| TCP `FIN_WAIT`, `CLOSE_WAIT` | 120 s, 60 s | 240 s | The other side may still send |
+| TCP `LAST_ACK`, `TIME_WAIT` | 30 s, 120 s | 10 s after a FIN from each side, unless a host retransmits | 900,000 closes a second would hold 99 million more records |
+| UDP, replied | 120 s once it has lasted 2 s; before that 30 s | 120 s | The longer timeout needs no further write |
+| UDP to port 53, from its first reply until a further packet | 30 s | 10 s | 600,000 DNS exchanges a second would hold 12 million more records |
+| Incomplete datagram | 30 s; 60 s for IPv6 | 500 ms | The client holds the frames, and each packet gets a result within `max_hold_ms` |
+| GRE | 30 s; 180 s once replied | 600 s | Shares the setting of other protocols |

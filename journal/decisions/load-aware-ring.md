@@ -130,3 +130,25 @@ under T1's even load. Samples were discarded only while records were being added
 Heartbeats now carry the size of the tables, and no speed is estimated while any card's tables grow by 32 MiB a second. A
 resizing card's grew by about 65. Packets are still balanced meanwhile. In a closed loop the ring still moved far in two of
 three runs, probably away from a slow virtual CPU.
+
+## Details from the manual
+
+The manual stated these rules and figures in full until it was [rewritten](manual-rewrite.md) for 0.4.0.
+
+### Load balancing
+
+When one card has carried more packets than the others for seconds, or is `min_slowdown_percent` slower than they are, the leader
+
+1. moves hot partitions between cards, until they are spread evenly;
+2. moves records from the cards that are still overloaded, in equal parts to the others.
+
+No card then holds more than `max_load_shift_percent` above the mean, and no single failure leaves one holding 15% more. Owned load has three exceptions.
+Records return gradually once the cause has gone. Nothing is measured while partitions move or a card is suspected.
+Adding or removing a card keeps the shifts, unless the leader has changed since.
+
+A connection has one owner, so one that exceeds a card's share by 10% cannot be evened out.
+`status` names it, and `status --json` lists it in `unplaceable_connections`:
+
+```
+connection 100.64.3.7:40512 <-> 198.51.100.2:443 protocol=17 zone=0 on service card 3 carries 69% of all packets: too many for any placement
+```

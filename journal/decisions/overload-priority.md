@@ -225,3 +225,78 @@ load shifts. Three alternating runs on a slower guest with 32 vCPUs; T1 has 12 M
 
 The host withheld 48 s of CPU time from the first run without. The medians of the rates are 2% and 8% lower with, and inside the
 range of the runs without. That range is too wide to show a cost of a few percent.
+
+## Details from the manual
+
+The manual stated these rules and figures in full until it was [rewritten](manual-rewrite.md) for 0.4.0.
+
+### When time is short
+
+A card gives up work in this order. The burst after a stall or a failover is not a standing queue, and packets that wait for a
+failed card count towards none.
+
+| Queue | Effect |
+|---|---|
+| Packets wait for about a millisecond, beyond their link's usual delay | Background work falls to its guaranteed share. |
+| It stays above `overload_queue_length`, or a replica stays behind | Every service card refuses the new connections of heavy addresses, until a few seconds after the queue has gone. About 4,000 unconfirmed connections a second make an address heavy. |
+| Writes to a replica on another host keep waiting over 50 ms, and a third of them open connections | Heavy addresses are refused too. The card admits fewer of the other new connections, but at least twice the usual share of answered ones, or that share after 3 s of congestion, until seconds after the queue has gone. |
+| The packets' delay reaches 250 ms, or a quarter of `max_hold_ms` if that is less, and does not fall | The service card refuses every new connection. An interface card cannot tell a new connection from a saved one, so it refuses the TCP SYNs and SCTP INITs beyond their usual share of the packets. It starts as soon as a growing queue predicts that delay. |
+| A new packet would probably time out, or the interface card's buffer is nearly full | The interface card refuses packets of saved connections too, enough to keep that service card's queue at half of `max_hold_ms`. A client within its fair share loses none. |
+
+A client's **fair share** is the rate that an interface card decides, divided by the number of its active clients. For example, a card decides 8 M packets a second, and two clients offer 15 M and 1 M. The second is below 4 M, so only the first is refused. Both wait in the same queue, so a sudden load of well over twice the peak can still time out packets of both in its first seconds.
+
+Leases, heartbeats and the log have their own channel, so an overloaded card does not seem silent.
+
+### Background work
+
+A service card copies partitions, expires records, resizes tables, applies policies and answers `conntrack` in steps of about
+20 µs between its packets. Each kind has a limit, and a guaranteed share that it keeps while packets queue. Work that packets
+wait for goes first. So an overloaded cluster still expires its records and restores two copies, for which it gives up about a tenth
+of its rate. A card that joins or returns also copies in the time of the partitions that it has yet to own. The counter `background_time_us` is the total time.
+
+### Limits
+
+- Only TCP has a proof. Legitimate UDP and SCTP to a flooded port are refused with the flood.
+- In a flood that repeats its SYNs, a client connects only if it is challenged and its RST arrives. A stateful firewall near the client may discard the challenge.
+- Such a flood is recognized after its first second, whose clients need a third SYN. Challenging it costs about four times a plain refusal for each SYN.
+- Many real hosts that answer challenges and never finish a handshake still close their target.
+- Over about 1,000 sources, such as the /64s of one /48, can fill the table with answered connections without any being heavy.
+- `replica_full` falls on all sources alike. It precedes `table_full` only if a card's record limit is too low for its weight.
+- A flood with no heavy source and no heavy destination fills the quota, and then all new connections
+  are refused alike. Saved connections are unaffected. A lower quota takes effect only after such a flood.
+- Reset connections are outside the quota, so a flood of them can make the table nearly full.
+- A client that sends as fast as it can may keep a standing queue. Thousands of unanswered
+  connections of one address are then refused as a flood. `overload_queue_length=1000000` prevents that, as do the pauses of `replay`.
+- The windows of such clients accumulate at the slowest card. Keep their sum below what one card decides in 250 ms, such as 250,000 at 1 M packets a second, or new connections are refused.
+- A server that answers can count as heavy in the first seconds of an overload, if about 100,000 of its connections
+  await a reply. With 576,000 a second and replies after 200 ms, 48 simulated cards refused 0.03% of them.
+- A first packet that the policy denies can be `refused` instead of dropped if one of its addresses is heavy.
+- A card that shares a core is busy for all of its turns, so its busy time follows the number of cards on that core.
+- The first part of a flood is admitted, and can delay saved packets by several milliseconds for under a second.
+- A refused packet still needs its lookup, so it adds about as much latency as any other packet. Where cards share
+  cores at 70% of their peak, 7% more packets multiply the p99 by 1.4 to 3.
+- A flood that repeats its tuples keeps its admitted records alive, so they accumulate until the quota stops them.
+- An overloaded card is failed over as slow only if it also does clearly worse than the others. Otherwise the packets beyond its capacity
+  are refused or time out, and a client whose window they fill slows down for all cards.
+- A slow card can shed only what the others may take: in a cluster of N cards, about
+  (N - 1) × (`max_load_shift_percent` - 2) percent of its share. Give permanently slower hardware a
+  lower weight.
+
+### Benchmarks
+
+Each target first measures the peak in a closed loop, unless `--peak-rate` gives it. `--rate` replaces the
+rate derived from it.
+
+| Command | Load | Figure |
+|---|---|---|
+| `bench/run.py T9` | 70% of the peak on 48 + 12 cards, with each `--flood-rate` (5M 10M) | Highest p99 of saved packets in a flood, in percent of that in the 15 s before it. It also prints how many real clients connect within 3 s. |
+| `bench/run.py hot-connections` | 40% of the peak on 16 + 12 cards; 20 connections carry a quarter | Busiest card's excess busy time from 10 to 20 s |
+| `bench/run.py slow-card` | The same rate, uniform; another process takes half of one card's CPU, which can require root | The same |
+| `bench/run.py overload` | Twice the peak on 48 + 12 cards | Throughput, in percent of the peak. Invalid if a card is suspected. |
+
+`T9` runs further kinds of flood on the same cluster at the last rate. `KIND+FAULT` changes a card during that
+flood, and `--fault` during one more. It prints the latency, refusals and balance of each:
+
+```sh
+bench/run.py T9 --full --flood-kind spoofed repeated few-sources ipv6+add udp+kill
+```

@@ -86,3 +86,48 @@ and an array replaces each index's tree. An index became cheap enough to allow e
 I expected cached lookups to become three times as fast; their gain is within the noise. So is that of prefetching
 all windows before comparing any: without it the last row was 1,189, 3,050 and 2,778 ns. An index on a port takes up to 128 KB, so the
 synthetic IPv4 policies grew from 0.5 MB to 0.6-0.9 MB.
+
+## Details from the manual
+
+The manual stated these rules and figures in full until it was [rewritten](manual-rewrite.md) for 0.4.0.
+
+### Cost
+
+`build/release/bench/policy_lookup`, which `scripts/test.sh` builds, measures lookups spread evenly
+over all rules. These are the ranges of three runs, each with new random rules, on an AMD EPYC virtual
+machine with 32 cores.
+
+| Rules | IPv4 lookup | IPv6 lookup | Memory per card, IPv4 / IPv6 | Compilation |
+|---|---|---|---|---|
+| 10 | 21–26 ns | 25–34 ns | 2 KB / 2 KB | |
+| 10,000, servers, customers and block lists | 87–103 ns | 115–129 ns | 0.7 MB / 0.9 MB | 34–39 ms |
+| The same, after another chain with a jump | 100–101 ns | | 0.6 MB | |
+| 10,000, nested prefixes and port ranges | 126–138 ns | 164–196 ns | 0.9 MB / 1.3 MB | 49–55 ms |
+| 10,000, each wide in every field | 346–368 ns | | 4.1 MB | |
+| A set of 1,000,000 addresses | 164–207 ns | 298–397 ns | 9 MB / 35 MB, computed | |
+
+Traffic evicts a large classifier from the cache, so a first packet then costs about 1 µs.
+
+During a load, the service cards of a host compile one after another, about 50 ms each for 10,000 rules.
+Each record is then evaluated once more:
+
+| Change | When a record is evaluated | `policy load` takes |
+|---|---|---|
+| The policy is small: at most 64 rules and 64 KB of classifier | After the activation, by its next packet or a sweep | The compilation |
+| The new dropping rules and the removed accepting ones are that small, and no rule ahead of `ct state established accept` matches established packets | The same, against those rules first | The compilation |
+| Any other | Before the activation, at a pace that yields to packets. **The old policy applies until then.** | Per million records of a card, about 0.7 s more without traffic, 5 s with it, and up to 14 s under overload |
+
+A load also waits for the sweep of the previous one, which takes up to 3 s per million records of a card.
+Performance has the delay of packets.
+
+`bench/run.py block-list --service-cards 12 --interface-cards 4 --connections 2M --capacity 6M --rate 5M --events 3 --warm-up 2`
+gave these figures in three runs on the same machine, with SQLite. Nothing was refused.
+
+| Event | Longest command | Worst delay of a packet |
+|---|---|---|
+| None | | 0.4–2.4 ms |
+| Loading 1,000,000 IPv4 prefixes | 3.0–3.2 s | 2.2–3.0 ms |
+| Adding one address to them | 0.09 s | 1.7–6.8 ms |
+| A card crashes during such a load | | 3.7–5.7 ms |
+
+Parsing a million prefixes briefly takes up to 420 MB. Both the command and the leading controller do it.

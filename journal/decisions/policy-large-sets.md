@@ -49,7 +49,7 @@ simulator, whose policies now carry chunks, found the others in 7 of 100,000 see
 
 ## Measurements
 
-[The figures](../../docs/policy.md#cost) for IPv4 on SQLite: a load takes 3 s and one element 0.09 s, and nine crashes during loads
+[The figures](policy-classifier.md#cost) for IPv4 on SQLite: a load takes 3 s and one element 0.09 s, and nine crashes during loads
 delayed packets by at most 5.7 ms. Each crash came at a random time between 40% and 80% of the load, so some fell
 into its parsing. No run had a crash without a load to compare with.
 
@@ -75,3 +75,38 @@ A [large set](../../docs/policy.md#large-sets-and-element-changes) is sorted int
 - The leader deletes unused chunks, on the condition that the log has not advanced. Every 10 s it lists the chunks and writes those that the store has lost.
 
 If the store, every controller and every service card lose a chunk together, no service card can join, so no packet is accepted. After 10 s, `status` reports `policy_sets_lost`. Load the same policy again. To load another one, first remove by force the service cards that are only suspected, or start the cluster with `up --policy`.
+
+## Details from the manual
+
+The manual stated these rules and figures in full until it was [rewritten](manual-rewrite.md) for 0.4.0.
+
+### Large sets and element changes
+
+```sh
+flowring policy add blocked 203.0.113.7 198.51.100.0/24
+flowring policy delete 'inet firewall blocked' --file expired.txt
+```
+
+These change a named set of addresses or ports, of any size. In a file, commas or white space separate
+the elements, and `#` starts a comment. Each change is a new policy version: it ends the connections
+that it denies, survives a restart and keeps the rule hits. The next `policy load` replaces it.
+
+A set is the union of its elements, as with `auto-merge`. Adding a present element or deleting an absent
+one succeeds, and deleting a part of a prefix keeps the rest.
+
+A set of 4,096 addresses or more, named or not, is stored apart from the text, as is
+every set that these commands changed. In a file of over 1 MiB, the threshold is 256, and it is 16 for a policy that would otherwise
+exceed a limit. `policy show` prints such a set sorted, merged and without its comments. A change is refused if that output would be too large to load.
+
+#### Elements that expire
+
+```sh
+flowring policy add banned 203.0.113.7 --timeout 600
+```
+
+This needs a set of addresses or ports with `flags timeout`. Without `--timeout`, an element gets the set's `timeout`, if it has one. In a file, an element
+may have its own, as in `203.0.113.7 timeout 10m`, which starts at the load. `policy show` prints the remaining times. An address that was
+added several times, or within several prefixes, stays until the latest of its times.
+
+Deadlines are on the leading controller's wall clock, so they run on through restarts and changes of the leader. It deletes expired elements once a second,
+as `policy delete` would. Until it can, they stay in force. Each element takes 12 more bytes of the large sets' limit, or 36 for IPv6.

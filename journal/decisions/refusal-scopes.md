@@ -41,3 +41,33 @@ sketch covers the 256 calls until then.
 ## Cost
 
 None while room and time are ample. A counted connection hashes three keys where it hashed two.
+
+## Details from the manual
+
+The manual stated these rules and figures in full until it was [rewritten](manual-rewrite.md) for 0.4.0.
+
+### Heavy addresses
+
+An address is an IPv4 address or an IPv6 /64 within one zone. It is **heavy** if, as a source or as a destination, it has had
+many connections in the last seconds that no reply or handshake confirmed, or if it holds many unconfirmed records.
+In a nearly full table, handshakes that an RST ended count too. A popular server that answers, such as a DNS resolver, is not heavy: eight confirmed connections offset one other.
+While room and time are ample, no address is refused.
+
+The source is refused first, then the destination's protocol and port, and only then the whole destination. One subscriber that
+floods a resolver is refused alone. A spoofed flood at port 443 leaves port 53 open. A spoofed flood across all ports closes the address.
+
+### When room is short
+
+A card's quota is its partitions' share of the cluster's quota, so a failover or a rebalance moves
+the quota with the records. The last eighth of it is reserved for addresses that are not heavy. Once that is used too, every new
+connection is refused. When a card inherits records or its quota falls, it keeps the reserve, and refuses heavy addresses until
+the excess records have gone.
+
+A connection that reuses the tuple of a closed one is admitted like any other, and a refusal leaves the old record unchanged.
+After a server's RST it is the SYN-ACK that reopens the record, so that packet is the one refused.
+
+### When the table is nearly full
+
+A card is nearly full once it owns its share of `--capacity`, since the rest of its record limit is the room for a
+failover. It then refuses the sources that hold many connections, and the addresses that hold many unconfirmed ones or reset handshakes.
+The others keep opening connections. Below that point one source may hold any number of records. The card follows moves, failovers and expiry within seconds.

@@ -38,6 +38,66 @@ an RST with 2,000, and nothing else differs. Linux closes in the first and drops
 The error that is left keeps a record that the policy admitted, for at most its idle timeout. The RST passes, and the tuple can be reused at once.
 `right_reset_after_a_failover_passes_and_leaves_the_record_until_its_timeout` and `tuple_is_reusable_after_a_right_reset_that_closed_nothing` test that.
 
+## Details from the manual
+
+The manual stated these rules and figures in full until it was [rewritten](manual-rewrite.md) for 0.4.0.
+
+### TCP
+
+- States are those of Linux, with simultaneous open. A SYN in `TIME_WAIT` or after the client's RST
+  starts a new connection and gets a new policy check.
+- Any other SYN from the client passes as `established`. After the handshake, one with other devices than the record's
+  must also pass the policy as `ct state new`, and gives the record its devices; an open
+  connection takes them only at the end of the new handshake. If the server answers it with a SYN-ACK,
+  the record learns the sequence numbers again. It restarts in `ESTABLISHED` if it was established or
+  half-closed, and otherwise in `SYN_RECV`.
+- A closed connection accepts late packets until it expires. One that is reset before any reply
+  accepts none. A SYN or SYN-ACK that a closed record ignores does not restart its timer.
+- Windows are not checked.
+
+#### Resets
+
+An RST on an established connection is compared with the highest acknowledgement number from its receiver:
+
+| Sequence number of the RST | `ct state` | Connection |
+|---|---|---|
+| Equal | established | Closes |
+| Up to 65,535 ahead, and its sender's **segment end** | established | Closes |
+| Otherwise ahead, or the segment end | established | Stays open, with its timeout |
+| Otherwise behind | invalid | Stays open |
+
+The segment end is the number after all that the sender has sent, as in an abort with data in flight. The bridge,
+`replay` and each client that submits frames keep it for their recent segments, in 131,072 entries. A program that submits
+descriptors marks such an RST itself.
+
+After a FIN or a repeated SYN every RST passes and the state becomes `CLOSE`, as in Linux. The record keeps its longer timeout
+unless the RST closes by this table. One that answers the SYN, or is up to 65,535 ahead after its sender's FIN, gives the
+timeout of a closed connection until the next segment of either side. In `SYN_RECV`, a server's RST that this table does
+not verify ends nothing if the handshake continues.
+
+A planned move changes none of this. Neither does a failover, if no acknowledgement number has advanced since the handshake,
+or since the connection was idle for 10 s and one expiry sweep. Otherwise the new owner has only a lower bound that is up to
+512 MiB old, and the next ACK may be a late duplicate. So **for 120 s, TCP's maximum segment lifetime, no RST closes that
+connection**. It passes unless it is behind the bound. A further change of owner can restart that time, and a new handshake ends it.
+Afterwards an equal number closes once the receiver has sent an ACK to the new owner.
+
+#### Limits of RST validation
+
+Exact validation would need both sequence numbers of every segment on two cards before its verdict. Two cases remain:
+
+| Case | Result | Bound |
+|---|---|---|
+| A right RST that nothing verifies: after a failover as above, after a second failure during its repair, or after unacknowledged data whose segment end is evicted or not marked | It passes, and the record stays | Until a verified RST, a new handshake or the idle timeout |
+| A forged ACK, then an RST with its number from the other side | It closes | The sender knows the tuple, and so has the first case below too |
+
+Linux does the same in these cases, so they are not differences:
+
+- A sender who knows the tuple ends a connection with a FIN or a repeated SYN, any RST and a SYN, or with a FIN in each direction.
+- A forged segment in the window, and an RST at its end, close a connection. Here the window is always 64 KiB.
+- In a handshake, any RST of the client closes, and so does any before the first reply.
+- An SCTP INIT needs no valid tag. A stray one with a new tag makes the opposite direction's data invalid until that
+  direction's next heartbeat exchange.
+
 ## A forged ACK and an RST: the conclusion holds, one argument does not
 
 Linux 7.3, with an established connection and a sender who knows the tuple. Its numbers are 10^9 off unless stated.

@@ -488,7 +488,7 @@ of all. In later runs the fullest was 25 to 36% above that mean, and 4 to 16% ab
 
 # Later figures of version 0.2.0
 
-[deployment.md](../../docs/deployment.md#measurements) has the method and the last run of each kind. This part has the others, and what they showed. Every figure is one run.
+[deployment.md](figures-of-0.2.0.md#several-hosts) has the method and the last run of each kind. This part has the others, and what they showed. Every figure is one run.
 No generator reported a wrong verdict or a lost connection. One that ran on a destroyed host left no report. Runs with different commits had different guests too.
 
 ## Growing from 510 to 1,020 cards

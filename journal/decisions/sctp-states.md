@@ -50,3 +50,28 @@ was wrong: each packet with the old tag restarts the timer. The peer's INIT and 
 policy's permission. Reopening the record, as TCP does, would have changed Linux's verdicts where the policy
 permits them too. The state `CLOSED` also precedes the INIT ACK, and the pending-INIT flags outlast an ABORT, so one
 more flag tells colliding INITs from a new association.
+
+## Details from the manual
+
+The manual stated these rules and figures in full until it was [rewritten](manual-rewrite.md) for 0.4.0.
+
+### SCTP
+
+States and verification tags follow Linux. Every change of either is replicated before its verdict.
+
+| Chunk | Tag |
+|---|---|
+| INIT | Announces the tag of the opposite direction |
+| INIT ACK | Must have the announced tag. It replaces a tag in use only after an INIT that announced a new one |
+| ABORT, SHUTDOWN COMPLETE | Must have its direction's tag, or with the T bit the opposite one |
+| HEARTBEAT | Any, or with data any that contradicts no known one. A different tag is learned only if the HEARTBEAT ACK has a different one too |
+| SHUTDOWN ACK | Any |
+| Others | Must have their direction's tag |
+
+Each path of a multihomed association has its own record, which a heartbeat exchange establishes. A
+closed record admits late packets until it expires. An INIT does not restart its timer, and a HEARTBEAT
+with a different tag restarts none.
+
+An INIT or COOKIE ECHO in the reply direction must also pass the policy as `ct state new`, unless the
+association is established or the other side is opening one too. So must an INIT with other devices on a closing or closed record.
+A policy load then sees that side's direction and devices: from the INIT on if the record was closed, and otherwise from the COOKIE ECHO. States and listings keep the record's first direction, as in Linux.

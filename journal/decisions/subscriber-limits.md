@@ -192,6 +192,62 @@ A load still makes the reports wait for a whole recount. The excess of 122 at 50
 
 Under a policy with a count, each write gains a virtual call. While a subscriber is tracked, one that may end a flow also decrypts its key and hashes the subscriber. Neither was timed. Other policies and the steady path are unchanged.
 
+## Details from the manual
+
+The manual stated these rules and figures in full until it was [rewritten](manual-rewrite.md) for 0.4.0.
+
+### Connection and rate limits
+
+```nft
+set connections { type ipv4_addr; flags dynamic; }
+set rates { type ipv6_addr; flags dynamic, timeout; timeout 1m; }
+...
+ct state established accept
+add @connections { ip saddr ct count over 2000 } drop
+update @rates { ip6 saddr & ffff:ffff:ffff:ffff:: limit rate over 100/second burst 300 packets } drop
+ct state related limit rate over 5000/second drop
+```
+
+A limit applies to the whole cluster. Its key, here called a subscriber, is a source or destination address or prefix. A plain `limit rate` has one bucket for all packets.
+No established packet may reach a limit.
+
+- **`ct count`** counts the connections whose first packet reaches it, until they expire or TCP is in `TIME_WAIT` or `CLOSE`.
+  Unlike nftables, it includes those opened before the policy was loaded. It never denies a packet of a saved connection.
+- **`limit rate`** is a token bucket of `burst` packets, by default 5. As in nftables, it also counts a flow's further packets until the first reply. Dropping one ends no connection.
+
+The cards add their counts in the background, so no packet waits, and a subscriber can briefly exceed its limit.
+One that has been below its limit for 300 ms is never denied, unless it has a rate debt (below).
+
+| Limit | Excess with 48 cards | Simulated, with 1 ms between hosts |
+|---|---|---|
+| A count from 500 | At most 10%, plus 200 ms of the subscriber's rate | Limit 2,000: about 2,020 at 2,000 new connections a second, and 2,340 at 50,000 |
+| A lower count | The same while few subscribers are tracked, and otherwise up to one more connection for each card | Limit 10: 10 at 100 a second, and 14 at 2,000 |
+| A rate from 100 a second | At most 20% over 10 s, besides the burst | 100 a second, burst 5, and 3,000 offered: 1,004 in 10 s |
+| A lower rate | About a second of the rate while few subscribers are tracked, and otherwise up to two packets for each card, in each burst | 10 a minute, 12 cards, and 20 a second offered: 24 in two minutes |
+
+A sudden flood passes for about three round trips between the cards, and at most with the whole burst on each card. Its excess is a **debt** of up to 10 s of the rate.
+The rate's bound excludes that first flood, and holds for later pulses. No card can tell the start of a pulse from a permitted burst, so a debt above half a second of the rate, and above 5 packets, has two effects:
+
+- Each card admits only its share of the regained tokens, until 10 s after the debt is repaid and the subscriber was last limited. Evenly spaced packets within the rate still pass, but a burst or random arrivals can lose packets that nftables would pass.
+- If the subscriber exceeds its rate again, all its packets are denied until the debt is down to one second of the rate, or 10 packets: for at most 9 s.
+
+At 100 a second with a burst of 300, a flood of which 700 packets pass leaves a debt of 4 s, which the cards enforce for 14 s. A later pulse is a new flood, as is each pulse under a rate of 30 a minute or less.
+
+While a failed card is not yet replaced, its connections are not counted. A load keeps the counts of sets that keep their name, and the buckets whose numbers stay the same.
+
+A set's `size` and `timeout` have no effect. For each record of its limit, a service card takes at most 8 bytes for all limits, and 17 for each `ct count` that one connection can reach.
+That is 57 bytes per connection of `--capacity` for the example. `up` requires this memory if it is given the policy; leave room for one that you load later.
+
+The number of subscribers is unbounded, but a card tracks only those near a limit: one for every 128 records of its limit, and at least 4,096, for counts and again for rates.
+Counts below ten times the number of cards bring many more that near. Beyond that bound, subscribers can exceed their limits, as with a full set in nftables, and the card's `limit_overflow_count` grows.
+
+It also grows for each count that a card reports 40 ms late. Counts stayed within the table's bounds with 2 million connections of limited subscribers on each card, the most that was measured.
+After a policy load or a change of a setting, a card looks all of those up again, as it does those of partitions that it takes over. That takes about 1.2 s per million,
+and `ct count` can fail open meanwhile: with 2 million, a limit of 2,000 reached 2,122 at 50 new connections a second.
+
+A count and a rate together cost a first packet 110 to 150 ns, and later packets nothing.
+`status` shows the limited subscribers. `trace` and `conntrack load` apply no limit.
+
 ## As built in 0.4.0
 
 ### Alerts, polls and directives

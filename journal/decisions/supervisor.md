@@ -57,3 +57,22 @@ On a loaded 32-core guest, so only indications.
 | The same from SIGSTOP | 2.18 to 2.23 s |
 | All 23 daemons killed together, until all are active | 1.3 s |
 | Watching 1,023 processes, 1,000 of them `sleep` | 0.7% of a core, 2.6 MiB of private memory |
+
+## Details from the manual
+
+The manual stated these rules and figures in full until it was [rewritten](manual-rewrite.md) for 0.4.0.
+
+### Automatic restarts
+
+`up` and `join` start a supervisor on their host, unless given `--no-restart`. It writes `logs/supervisor.log`.
+
+| Event | Reaction |
+|---|---|
+| A controller, relay or etcd member exits | It restarts at once. If it keeps exiting, the delay doubles up to 5 s. |
+| A card exits | It is failed over, restarts empty after 1 s, and gets its partitions back. If it keeps exiting, a further delay doubles up to 30 s. A drained card stays drained. |
+| A controller or relay is paused, deadlocked or spinning | It is replaced within 3 s. Time in which it waits for a disk or a CPU does not count, and after each spinning one the next may compute twice as long. |
+| A card or etcd member hangs | It is not killed. The cluster treats it as unreachable. |
+| The supervisor or its guard exits | The other one restarts it. If both are gone, `status` warns: run `restart --crashed`. |
+
+Only a removed card stays stopped, so stop one with `card remove`, not with `kill`. The supervisor starts the release
+that it runs itself, also after a new one is installed, until `restart --rolling`.

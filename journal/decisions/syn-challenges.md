@@ -141,3 +141,28 @@ the rate, so those clients need a third SYN; that second is a seventh of the cli
 99.68% connected in a repeated flood of 4.7 M/s.
 
 An earlier run, before the history's fix, had a starved host (733 s of vCPU waits, 7 suspicions), and gave 99.5, 94.7, 84.4 and 89.7%.
+
+## Details from the manual
+
+The manual stated these rules and figures in full until it was [rewritten](manual-rewrite.md) for 0.4.0.
+
+### SYN floods
+
+When a destination is heavy, a SYN from a source that is not heavy can still prove that its address is real. There is nothing to turn on.
+
+| Proof | What happens | Delay |
+|---|---|---|
+| Cookie | The bridge, or a program that opts in, answers with a *challenge*: a SYN-ACK whose acknowledgement number is a keyed cookie. That number is wrong, so the client returns it in an RST, and then repeats its SYN. | Linux: a round trip and about 10 ms. Others: their retransmission timeout. |
+| Retransmission | The same tuple was refused 0.7 to 8 s earlier. | 1 s |
+
+A proof creates no record. It lets the next SYN take the usual path, with the policy and a saved record, and no later packet is rewritten.
+Only SYNs that the policy accepts are challenged, and a challenge is never longer than its SYN.
+
+While retransmissions suffice, the cluster sends at most a hundredth of `max_challenge_rate`. Challenges get the whole rate if a flood
+repeats its SYNs, which makes that proof heavy too, or is more than a card can remember.
+
+Any bridge can issue a cookie and any card can verify it, so asymmetric paths do not matter. A card remembers tuples in a fixed 2 to 16 MiB, which follow
+its record limit; each 2 MiB serves 230,000 SYNs a second. After a failover, the clients that were waiting need one more SYN.
+
+`status` and the dashboard show the warning `syn_flood`. The metrics are `flowring_card_syn_challenges_total`,
+`flowring_card_cookie_admissions_total` and `flowring_card_retransmission_admissions_total`. Elsewhere a challenge counts as `refused`.

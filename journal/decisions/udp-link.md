@@ -169,6 +169,41 @@ but it equals the extension's limit.
 
 That run had 35 M packets/s and 10 M connections. Its median was 27 ms, and 20 returns took at most 15 ms.
 
+## Details from the manual
+
+The manual stated these rules and figures in full until it was [rewritten](manual-rewrite.md) for 0.4.0.
+
+### UDP links
+
+With relays, the links between hosts are those of the relays. Cards reach their own relays through shared memory.
+
+Every datagram carries a 128-bit AES-GCM tag over all its bytes. By default it is **not encrypted**:
+an observer on the path can read the addresses and ports of tracked connections, and the policy.
+`flowring key rotate --encrypt-links` turns encryption on, and `--no-encrypt-links` turns it off. For a new cluster,
+use `key generate --encrypt-links`. The setting belongs to the key, so no peer can bypass it. It costs 5 to 9% of the
+throughput per core between hosts.
+
+| Property | Mechanism |
+|---|---|
+| Separate keys | A key is derived from the sender's and the receiver's random incarnation identifiers and the sender's link epoch. The epoch rises with every link that the sender opens. |
+| No repeated nonce | The nonce is a 64-bit frame number. A retransmission gets a new one. Frames outside a link (discovery, reset, exit) use epoch 0 and one counter per process. |
+| No replay within a link | The receiver accepts each frame number once, within a window of 4,096. |
+| No replay of a closed link | The receiver keeps the last closed epoch of each peer (one 16-byte entry per incarnation, for the life of the process) and accepts only higher ones. |
+| No replay after a restart | The new process has a new identifier, and so new keys. |
+| No redirection by a replay | A link sends to the source of its highest-numbered authentic frame, so a standalone client may be behind a NAT. A copy that overtakes its original diverts the answers until the next frame. |
+| No amplification | Only authentic datagrams are answered. A replayed discovery query or frame of a closed link changes no state; its answer is 56 bytes, the smallest datagram size. |
+
+Each dropped datagram increments one counter:
+
+| Counter | Cause |
+|---|---|
+| `udp_dropped_malformed` | Too short, or not a Flowring frame |
+| `udp_dropped_wrong_version` | Another transport version. Logged with both versions, at most once in 10 s. |
+| `udp_dropped_wrong_receiver` | Addressed to another incarnation. Normal for a short time after a restart. |
+| `udp_dropped_forged` | Wrong tag: modified, or sent with another cluster key. Logged at most once in 10 s. |
+| `udp_dropped_replayed` | Replayed, duplicated by the network, or a second answer to a discovery query |
+| `udp_dropped_closed_link` | Belongs to a link that either side has closed |
+
 ## Not tried
 
 Delay, duplication and reordering were tested
