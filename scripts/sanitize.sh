@@ -9,4 +9,4 @@ mapfile -t targets < <(find tests/unit -mindepth 2 -maxdepth 2 -name '*.cpp' -pr
   cut -d/ -f3 | sort -u)
 build_targets sanitize "${targets[@]}"
 export UBSAN_OPTIONS=print_stacktrace=1
-run_ctest sanitize --tests-regex "^($(IFS='|' && echo "${targets[*]}"))\$"
+run_ctest sanitize --tests-regex "^($(IFS='|' && echo "${targets[*]}"))(_[0-9]+)?\$"

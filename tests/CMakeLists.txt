@@ -2,6 +2,16 @@ find_package(GTest REQUIRED)
 find_package(nlohmann_json REQUIRED)
 find_package(rapidcheck REQUIRED)
 
+# Adds the tests NAME_0, NAME_1, ..., which divide the cases of one GoogleTest command.
+function(add_sharded_test name shard_count)
+  math(EXPR last_index "${shard_count} - 1")
+  foreach(index RANGE ${last_index})
+    add_test(NAME ${name}_${index} COMMAND ${ARGN})
+    set_tests_properties(${name}_${index} PROPERTIES ENVIRONMENT
+                         "GTEST_TOTAL_SHARDS=${shard_count};GTEST_SHARD_INDEX=${index}")
+  endforeach()
+endfunction()
+
 # tests/unit/<module>/ builds into <module>_test.
 foreach(module IN LISTS FLOWRING_MODULES)
   file(GLOB sources CONFIGURE_DEPENDS unit/${module}/*.cpp)
@@ -9,7 +19,11 @@ foreach(module IN LISTS FLOWRING_MODULES)
     add_executable(${module}_test ${sources})
     target_include_directories(${module}_test PRIVATE .)
     target_link_libraries(${module}_test PRIVATE flowring_${module} GTest::gmock_main rapidcheck)
-    add_test(NAME ${module}_test COMMAND ${module}_test)
+    if(module STREQUAL "ring") # It takes six minutes under the sanitizers.
+      add_sharded_test(ring_test 12 ring_test)
+    else()
+      add_test(NAME ${module}_test COMMAND ${module}_test)
+    endif()
   endif()
 endforeach()
 
