@@ -23,8 +23,8 @@ FAILURE_FIELDS = (
     "refused_saved_packet_count", "refused_connection_count", "aborted",
 )
 DAY_MS = 86_400_000
-# Two passes of the expiry sweep, of at most 10 s each, and max_hold_ms.
-SWEEP_TIMEOUT_S = 25
+# The promised time from a record's expiry to its deletion.
+MAX_SWEEP_DURATION_S = 10
 
 
 @dataclass(frozen=True)
@@ -104,6 +104,9 @@ def audit_cluster(deployment: Deployment, traffic: Traffic) -> Audit:
     report = traffic.finish_load()
     settings = deployment.client_host.run_json("settings", "show")
     deployment.set_settings(**dict.fromkeys(IDLE_TIMEOUT_SETTINGS, DAY_MS))
+    # No record expires from now on. The status has the counts of each card's last heartbeat.
+    sweep_deadline = (time.monotonic() + MAX_SWEEP_DURATION_S
+                      + settings["heartbeat_interval_ms"] / 1000)
     status: JsonObject = {}
 
     def find_current_leaks() -> list[str]:
@@ -114,9 +117,10 @@ def audit_cluster(deployment: Deployment, traffic: Traffic) -> Audit:
     lines = deployment.client_host.run_command("conntrack", "-L", "--json").splitlines()
     listing_time_ns = time.monotonic_ns()
     # A record that had already expired is not listed, but counts until the sweep deletes it.
-    deadline = time.monotonic() + SWEEP_TIMEOUT_S
-    while len(lines) < status["connection_count"] and time.monotonic() < deadline:
+    is_overdue = False
+    while len(lines) < status["connection_count"] and not is_overdue:
         time.sleep(0.1)
+        is_overdue = time.monotonic() >= sweep_deadline
         wait_until_empty(find_current_leaks)
     if len(lines) != status["connection_count"]:
         raise CheckError(f"{len(lines)} records, but connection_count={status['connection_count']}")

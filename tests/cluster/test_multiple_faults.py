@@ -16,7 +16,6 @@ from faults.injection import crash_processes, pause_processes, send_signal
 from faults.traffic import check_admission
 
 PARTITION_COUNT = 65536
-SEGMENT_LIFETIME_NS = 120 * 10**9
 UNDECIDED = (Anomaly.REFUSAL, Anomaly.TIMEOUT)
 
 
@@ -81,22 +80,9 @@ def needs_no_write(audit, violation, start_ns):
         for packet in packets)
 
 
-def is_unverifiable_reset(audit, violation, start_ns, end_ns):
-    """Returns whether only RSTs closed a connection that a failover can have met after its
-    handshake, within a segment lifetime of that failover."""
-    if violation.anomaly != Anomaly.LOST_CLOSE:
-        return False
-    packets = audit.history[violation.key]
-    return any(packet.kind == "data" and packet.send_ns < end_ns for packet in packets) and all(
-        packet.kind == "rst" and start_ns < packet.receive_ns
-        and packet.send_ns < end_ns + SEGMENT_LIFETIME_NS
-        for packet in packets if packet.kind in ("fin", "rst"))
-
-
-def check_no_loss(audit, start_ns, end_ns, must_be_decided=is_past_handshake,
-                  merges_old_owner=True):
-    """The generator advances no acknowledgement number, so each one is saved. Only the merge of an
-    old owner's copy can revoke that."""
+def check_no_loss(audit, start_ns, end_ns, must_be_decided=is_past_handshake):
+    """The generator advances no acknowledgement number, so each one is saved, and every right RST
+    closes its connection."""
     def is_during_outage(packet):
         return packet.receive_ns > start_ns and packet.send_ns < end_ns
 
@@ -107,21 +93,7 @@ def check_no_loss(audit, start_ns, end_ns, must_be_decided=is_past_handshake,
                 and is_during_outage(violation.packet))
 
     assert audit.status["lost_partition_count"] == 0
-    assert audit.summarize_violations(lambda violation: is_tolerated(violation) or (
-        merges_old_owner and is_unverifiable_reset(audit, violation, start_ns, end_ns))) == []
-
-
-def check_most_resets_close(audit, start_ns):
-    """Only a partition with both copies on the two failed cards is merged. In the others, an RST
-    closes a connection from before `start_ns`."""
-    reset_keys = {
-        key for key, packets in audit.history.items()
-        if any(packet.kind == "data" and packet.receive_ns < start_ns for packet in packets)
-        and any((packet.kind, packet.verdict) == ("rst", "accept") and packet.send_ns > start_ns
-                for packet in packets)}
-    open_keys = reset_keys & {violation.key for violation in audit.violations
-                              if violation.anomaly == Anomaly.LOST_CLOSE}
-    assert len(open_keys) < len(reset_keys) / 2
+    assert audit.summarize_violations(is_tolerated) == []
 
 
 @pytest.mark.parametrize("transport", TRANSPORTS)
@@ -129,7 +101,6 @@ def check_most_resets_close(audit, start_ns):
 def test_paused_copy_is_awaited_and_merged(tmp_path, fail_second_card, transport):
     def check_audit(audit):
         check_no_loss(audit, start_ns, end_ns)
-        check_most_resets_close(audit, start_ns)
 
     with run_scenario(tmp_path, check_audit, transport=transport) as deployment:
         first, second = deployment.list_processes("service-card")[:2]
@@ -155,8 +126,7 @@ def test_last_reachable_card_serves_saved_connections_and_refuses_new_ones(
                    and alone_start_ns < packet.send_ns and packet.receive_ns < alone_end_ns}
         assert {("data", "accept"), ("syn", "refused"), ("fin", "refused")} <= results
         assert not {("syn", "accept"), ("fin", "accept")} & results
-        check_no_loss(audit, start_ns, end_ns, partial(needs_no_write, start_ns=start_ns),
-                      merges_old_owner=False)
+        check_no_loss(audit, start_ns, end_ns, partial(needs_no_write, start_ns=start_ns))
 
     def count_refusals():
         verdict_counts = index_members(deployment.get_status())[survivor.id]["verdict_counts"]

@@ -100,3 +100,11 @@ The checker has an older gap: it accepts a record's expiry at any time until the
 - `is_overtaken_by_expiry` excuses a refusal more widely than rule 6 needs: it takes the shortest timeout of any state and half of `suspicion_timeout`, accepts any concurrent packet that is not `established`, and includes SYNs. The checker used to accept `drop unknown` for those packets.
 - `tables_of_the_default_capacity_fit_in_a_quarter_of_the_memory` has up to 81 MB of slack instead of 21, because it includes the memory check's new terms.
 - The second case of `NarrowPathTest` only partly restores "no refusal", and does not reach the rejoin.
+
+## Restored for 0.4.0
+
+| Test | Now |
+|---|---|
+| The audit's wait for the sweep | The promised 10 s and one heartbeat interval, counted from when the audit stops expiry. It was 25 s from the end of the listing |
+| `tables_of_the_default_capacity_fit_in_a_quarter_of_the_memory` | Each card count has its own allowance, with 4 to 9 MB of slack. A second assertion fails if the slack reaches 21 MB |
+| The RST that `test_multiple_faults.py` excused after a merge | The excuse is deleted, so every RST must close. It applied to 0 of 1,109 RSTs in six runs, and 36 runs pass without it. Only a rollback still revokes saved numbers, and these tests forbid one |

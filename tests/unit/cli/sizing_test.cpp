@@ -122,14 +122,19 @@ TEST(SizingTest, memory_check_accepts_the_defaults_and_the_examples_on_small_mac
 }
 
 TEST(SizingTest, tables_of_the_default_capacity_fit_in_a_quarter_of_the_memory) {
-  for (const std::uint32_t card_count : {2, 4, 16}) {
+  // The processes with their heap reserves and result logs, and the spare slots of small tables.
+  for (const auto& [card_count, process_bytes] :
+       {std::pair<std::uint32_t, std::uint64_t>{2, 370'000'000},
+        {4, 570'000'000},
+        {16, 1'230'000'000}}) {
     const CardCounts counts{card_count, 0};
-    const std::uint64_t capacity =
-        card_count * choose_capacity_per_card(make_machine(32, 4'000'000'000), counts);
-    // The processes with their heap reserves and result logs, and the spare slots of small tables.
-    const std::uint64_t process_bytes = card_count * std::uint64_t{62'000'000} + 420'000'000;
-    EXPECT_NO_THROW(check_memory(make_machine(32, 1'005'000'000 + process_bytes), counts,
-                                 compute_record_limit(capacity, card_count)));
+    const std::uint64_t record_limit = compute_record_limit(
+        card_count * choose_capacity_per_card(make_machine(32, 4'000'000'000), counts), card_count);
+    const std::uint64_t byte_count = 1'005'000'000 + process_bytes;
+    EXPECT_NO_THROW(check_memory(make_machine(32, byte_count), counts, record_limit));
+    // Bounds the slack of `process_bytes`, which could hide larger tables.
+    EXPECT_THROW(check_memory(make_machine(32, byte_count - 21'000'000), counts, record_limit),
+                 std::runtime_error);
   }
 }
 
