@@ -40,6 +40,7 @@ The owner's state is only unanswered requests, so a failover rebuilds it. The re
 - **A second first fragment takes no verdict at the owner.** The owner does not see ports. Comparing a short digest of them would let a sender find two headers that collide.
 - **A split TCP header is joined only in a client.** A reply has 8 bits, and the flags and the acknowledgement number need 40. Parallel Linux firewalls lose such a datagram too.
 - **A re-sent orphan gets `timeout`.** Its first attempt may have completed a datagram whose other fragments were accepted.
+  This [was narrowed](../bugs/fragments/orphan-fragment-times-out.md) to the cases in which the result log cannot rule that out.
 - **A first fragment with another transport header no longer starts a new datagram.** Linux ignores it, and one open datagram for each key is simpler.
 - **`replay` submits a complete datagram as one packet.** Its scheduler lost all code for fragments, and can retry a refused datagram of any protocol.
 - **The bridge orders a fragment only once its datagram is complete.** A first fragment in its flow's queue would otherwise stall that flow for 500 ms whenever the last is lost.

@@ -41,6 +41,7 @@ EarlierAttempts ResultIndex::find_attempts(const ResultChain& chain, const Query
 
   const PartitionIndex& index = update_index(chain, partition, max_age_ms, now_ms);
   attempts.is_indeterminate |= covers_attempt(index.chain.gap_end_ms);
+  attempts.has_flow_result = index.last_nodes.contains(flow_tag);
   const auto found = index.nodes.lower_bound({flow_tag, packet_number});
   if (found == index.nodes.end() || found->first.first != flow_tag ||
       !have_same_ingress(found->first.second, packet_number)) {

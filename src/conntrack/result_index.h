@@ -21,6 +21,8 @@ struct EarlierAttempts {
   std::optional<Verdict> verdict;
   /// Results since the first attempt are missing, so one of them may have written all the same.
   bool is_indeterminate = false;
+  /// The flow has a result since then, of any packet. An older result can set it too.
+  bool has_flow_result = false;
   /// Set by the caller: the partition may have had an order-dependent write since then.
   bool may_follow_order_dependent_write = false;
   /// No attempt is older.

@@ -368,6 +368,8 @@ MUTATIONS = {
     "fragment_results": Edit(
         "service/datapath/request_executor_fragments.cpp", "if (request.is_resent()) {",
         "if (false) {"),
+    "fragment_lost_result": Edit(
+        "service/datapath/request_executor_fragments.cpp", "? kResentAfterResult :", "? kResent :"),
     "fragment_output_commit": Edit(
         "service/datapath/request_executor_fragments.cpp", "if (reply >= kDeferredReply ||",
         "if (true ||"),

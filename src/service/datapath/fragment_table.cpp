@@ -7,7 +7,7 @@
 namespace flowring {
 
 void FragmentTable::add_request(const Key& key, const FragmentRequest& request,
-                                const RequestOrigin& origin, bool is_resent, TimePoint now) {
+                                const RequestOrigin& origin, Attempt attempt, TimePoint now) {
   if (request.type == FragmentRequest::Type::kWithdraw) {
     withdraw_part(key, request.part_id, now);
     listener_.send_fragment_reply(key, origin, kWithdrawnReply);
@@ -17,7 +17,8 @@ void FragmentTable::add_request(const Key& key, const FragmentRequest& request,
   const TimePoint deadline = now -
                              std::chrono::milliseconds(to_tick_ms(now) - origin.submission_ms) +
                              settings_.max_hold - settings_.max_hold / 32;
-  const Fragment fragment{request, origin, is_resent, deadline};
+  const Fragment fragment{request, origin, attempt, deadline};
+  const bool is_resent = attempt != Attempt::kFirst;
   const bool may_be_known = is_resent || request.type == FragmentRequest::Type::kPublish;
   if (!may_be_known || !replace_request(key, fragment, now)) {
     insert_fragment(key, fragment, now);
@@ -44,7 +45,7 @@ bool FragmentTable::replace_request(const Key& key, const Fragment& fragment, Ti
     if (!earlier->is_answered) {
       listener_.send_fragment_reply(key, earlier->origin, kRedirectAppliedReply);
     }
-    *earlier = {fragment.request, fragment.origin, fragment.is_resent, fragment.deadline,
+    *earlier = {fragment.request, fragment.origin, fragment.attempt, fragment.deadline,
                 earlier->is_ignored};
     if (datagram.is_complete) {
       advance_datagram(position, now);
@@ -182,13 +183,16 @@ void FragmentTable::answer_fragments(Position position, Verdict reply) {
 std::size_t FragmentTable::abandon_datagram(Position position, Verdict verdict) {
   const Key key = position->first;
   const bool is_complete = position->second.is_complete;
+  const bool is_orphan = verdict == kOrphanFragmentVerdict;
   const Verdict timeout =
-      make_verdict(Action::kTimeout,
-                   verdict == kOrphanFragmentVerdict ? Reason::kUnavailable : get_reason(verdict));
+      make_verdict(Action::kTimeout, is_orphan ? Reason::kUnavailable : get_reason(verdict));
   std::size_t count = 0;
   for (const Fragment& fragment : take_fragments(position)) {
-    // Rule 14: an earlier attempt may have completed its datagram at another owner.
-    const bool may_have_acted = is_complete || fragment.is_resent;
+    // Rule 14: an earlier attempt may have completed its datagram. That rules out a refusal, and a
+    // drop only if another fragment may have passed.
+    const bool may_have_acted =
+        is_complete || (is_orphan ? fragment.attempt == Attempt::kResentAfterResult
+                                  : fragment.attempt != Attempt::kFirst);
     listener_.send_fragment_reply(key, fragment.origin, may_have_acted ? timeout : verdict);
     count += may_have_acted ? 0 : 1;
   }

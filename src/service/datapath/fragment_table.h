@@ -35,6 +35,14 @@ class FragmentTable {
     Verdict verdict;
   };
 
+  enum class Attempt : std::uint8_t {
+    kFirst,
+    /// No fragment with its key has had a result since its first attempt.
+    kResent,
+    /// An earlier attempt may have completed a datagram whose other fragments were accepted.
+    kResentAfterResult,
+  };
+
   class Listener {
    public:
     virtual void send_fragment_reply(const Key& key, const RequestOrigin& origin,
@@ -62,7 +70,7 @@ class FragmentTable {
 
   /// Takes a request that has no logged result. The listener gets exactly one reply to it.
   void add_request(const Key& key, const FragmentRequest& request, const RequestOrigin& origin,
-                   bool is_resent, TimePoint now);
+                   Attempt attempt, TimePoint now);
 
   /// Redirects the datagrams of the partitions in `range` that have a request from before the
   /// partition's term (rule 12).
@@ -81,7 +89,7 @@ class FragmentTable {
   struct Fragment {
     FragmentRequest request;
     RequestOrigin origin;
-    bool is_resent;
+    Attempt attempt;
     /// Its client may have `timeout` from then on, and take the identifier for free.
     TimePoint deadline;
     /// It is no part of the datagram, and is dropped when that ends.

@@ -15,17 +15,20 @@ namespace flowring {
   }
   Partition& partition = *staged.partition;
   const FragmentTable::Key key{partition.get_id(), request.id};
+  using enum FragmentTable::Attempt;
+  FragmentTable::Attempt attempt = kFirst;
   if (request.is_resent()) {
     // Rule 15: a later owner must have the fence, or the earlier attempt could join a datagram
     // there.
     write_fragment_tombstone(partition, request.id, nullptr, now);
-    if (const std::optional<Verdict> verdict =
-            find_attempts(partition, request.id, origin, now).verdict) {
-      send_fragment_reply(key, origin, *verdict);
+    const EarlierAttempts attempts = find_attempts(partition, request.id, origin, now);
+    if (attempts.verdict) {
+      send_fragment_reply(key, origin, *attempts.verdict);
       return kDeferredReply;
     }
+    attempt = attempts.is_indeterminate || attempts.has_flow_result ? kResentAfterResult : kResent;
   }
-  fragments_.add_request(key, *fragment_request, origin, request.is_resent(), now);
+  fragments_.add_request(key, *fragment_request, origin, attempt, now);
   return kDeferredReply;
 }
 

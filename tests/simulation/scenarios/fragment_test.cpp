@@ -98,6 +98,37 @@ TEST_F(FragmentScenarioTest, fragment_whose_reply_is_lost_gets_its_logged_verdic
   EXPECT_EQ(verdicts_[1], kAcceptNew);
 }
 
+/// The datagram has passed, but only B still has the verdict of its last fragment.
+class LostFragmentResultTest : public FragmentScenarioTest {
+ protected:
+  void SetUp() override {
+    share_last_fragment();
+    cut_data(a_, second_interface_);
+    submit_first_fragment();
+    ASSERT_THAT(verdicts_, ElementsAre(Optional(kAcceptNew), Eq(std::nullopt)));
+    cut_data(second_interface_, b_);
+    backfill_cut_ = cut_data(b_, c_);
+    crash_and_repair(a_, c_);
+  }
+
+  Network::CutId backfill_cut_{};
+};
+
+TEST_F(LostFragmentResultTest, fragment_is_no_orphan_after_a_merge) {
+  commit_repair(b_, d_);
+  network_.remove_cut(backfill_cut_);
+  simulation_.wait_for_results();
+  EXPECT_EQ(verdicts_[1], kTimeout);
+}
+
+TEST_F(LostFragmentResultTest, fragment_is_no_orphan_after_a_declared_loss) {
+  expects_loss_ = true;
+  crash_and_repair(b_, d_);
+  commit_step(StepKind::kDeclareLoss, c_);
+  simulation_.wait_for_results();
+  EXPECT_EQ(verdicts_[1], kTimeout);
+}
+
 TEST_F(FragmentScenarioTest, no_verdict_precedes_the_replica_s_copy_of_the_results) {
   descriptor_.kind = PacketKind::kInvalid;  // Its decision needs no write.
   share_last_fragment();
@@ -210,6 +241,27 @@ TEST_F(FragmentScenarioTest, move_does_not_change_when_an_orphan_is_dropped) {
   commit_step(StepKind::kTransfer, b_);
   environment_.run_for(max_hold / 2);
   EXPECT_EQ(verdicts_[1], std::nullopt);
+  simulation_.wait_for_results();
+  EXPECT_EQ(verdicts_[1], kDropUnknown);
+}
+
+TEST_F(FragmentScenarioTest, orphan_is_dropped_after_its_client_changes_the_interface_card) {
+  share_last_fragment();
+  cut_link(second_interface_, simulation_.clients.get_process(1));
+  simulation_.wait_for_results();
+  EXPECT_EQ(verdicts_[1], kDropUnknown);
+}
+
+TEST_F(FragmentScenarioTest, orphan_is_dropped_if_only_its_second_attempt_arrives) {
+  cut_link(second_interface_, simulation_.clients.get_process(1));
+  submit_fragment(1, kSecondIngress);
+  simulation_.wait_for_results();
+  EXPECT_EQ(verdicts_[1], kDropUnknown);
+}
+
+TEST_F(FragmentScenarioTest, orphan_is_dropped_after_a_failover_of_its_owner) {
+  share_last_fragment();
+  crash_and_repair(a_, c_);
   simulation_.wait_for_results();
   EXPECT_EQ(verdicts_[1], kDropUnknown);
 }

@@ -118,8 +118,8 @@ class FragmentCluster final : private FragmentTable::Listener {
           .earlier_verdict = {},
           .submission_ms = to_tick_ms(pending.time - std::exchange(age_error, {}))};
       held_requests_.emplace(origin.target.batch_id, pending);
-      table.add_request({0, request.id}, decode_fragment_request(request).value(), origin, false,
-                        now_);
+      table.add_request({0, request.id}, decode_fragment_request(request).value(), origin,
+                        FragmentTable::Attempt::kFirst, now_);
       return;
     }
     connections.device_path_id = pending.device_path_id;
