@@ -16,6 +16,7 @@ install(FILES ${PROJECT_BINARY_DIR}/flowring.bash RENAME flowring
         DESTINATION ${CMAKE_INSTALL_DATADIR}/bash-completion/completions)
 install(DIRECTORY docs examples DESTINATION ${CMAKE_INSTALL_DATADIR}/flowring)
 install(FILES CHANGELOG.md README.md DESTINATION ${CMAKE_INSTALL_DATADIR}/flowring)
+install(FILES tests/README.md DESTINATION ${CMAKE_INSTALL_DATADIR}/flowring/tests)
 
 # These name /usr/bin/flowring, so only the package has them.
 set(system_files COMPONENT system EXCLUDE_FROM_ALL)
