@@ -145,13 +145,15 @@ void run_down_command(const GlobalOptions& options, bool skips_wait) {
   const ClusterDirectory directory(options.directory);
   std::size_t stopped_count = 0;
   if (directory.has_host_state()) {
-    const FileDescriptor lock = skips_wait ? directory.acquire_lock() : drain_host(directory);
+    FileDescriptor lock = skips_wait ? directory.acquire_lock() : drain_host(directory);
     std::vector<ProcessHandle> processes;
     for (const std::string& name : directory.list_process_names()) {
       processes.push_back(read_pid_file(directory.get_pid_path(name)));
     }
     stopped_count = stop_host(directory);
     if (!skips_wait) wait_until_reaped(processes);
+    lock = {};
+    directory.wait_for_launches();  // A waiting `up` or `join` now fails.
   }
   fmt::print("stopped {} processes\n", stopped_count);
 }

@@ -1,10 +1,12 @@
 """Only `init` creates a cluster, and `up` runs it only where no earlier cluster can exist."""
 
 import contextlib
+import fcntl
 import os
 import re
 import shutil
 import signal
+import subprocess
 import time
 
 import pytest
@@ -278,6 +280,23 @@ def test_single_host_restarts_alone_but_its_copy_needs_init(single_host, tmp_pat
     single_host.run("init", "--force")
     start_units([single_host])
     assert single_host.run_json("settings", "show")["unconfirmed_quota_percent"] == 21
+
+
+def test_down_returns_once_a_waiting_up_has_released_its_ports(single_host):
+    command = single_host.start_unit("--total-service-cards=6")
+    wait_for_reason(command, "")
+    directory_descriptor = os.open(single_host.directory, os.O_RDONLY)
+    fcntl.flock(directory_descriptor, fcntl.LOCK_EX)  # `up` must not stop while it has this lock.
+    command.send_signal(signal.SIGSTOP)
+    os.waitid(os.P_PID, command.pid, os.WSTOPPED)
+    os.close(directory_descriptor)
+    down_command = single_host.start("down", "--no-wait")
+    wait_until(lambda: not single_host.get_pids())
+    with pytest.raises(subprocess.TimeoutExpired):
+        down_command.wait(timeout=2)
+    command.send_signal(signal.SIGCONT)
+    finish_commands([down_command])
+    single_host.run("init", "--force")
 
 
 def test_host_that_remains_alone_restarts_alone(deployment, single_host):

@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <set>
+#include <thread>
 
 #include "admin/status_json.h"
 #include "base/text_file.h"
@@ -35,6 +36,7 @@ constexpr std::string_view kHostStateFileName = "host.json";
 /// Replaces the host state where a service manager runs the daemons.
 constexpr std::string_view kControllerConfigFileName = "controller.toml";
 constexpr std::string_view kProcessDirectoryName = "processes";
+constexpr std::string_view kLogDirectoryName = "logs";
 constexpr std::string_view kPendingStartPath = "processes/pending-start.json";
 
 }  // namespace
@@ -57,7 +59,7 @@ fs::path ClusterDirectory::get_config_path(const std::string& process_name) cons
 }
 
 fs::path ClusterDirectory::get_log_path(const std::string& process_name) const {
-  return path_ / "logs" / (process_name + ".log");
+  return path_ / kLogDirectoryName / (process_name + ".log");
 }
 
 fs::path ClusterDirectory::get_pid_path(const std::string& process_name) const {
@@ -79,7 +81,7 @@ void ClusterDirectory::create_directories() const {
         "directory={} must belong to this user and not be writable by everyone", path_.string()));
   }
   if (is_empty) fs::permissions(path_, fs::perms::owner_all);
-  for (const fs::path& subdirectory : {path_ / kProcessDirectoryName, path_ / "logs"}) {
+  for (const fs::path& subdirectory : {path_ / kProcessDirectoryName, path_ / kLogDirectoryName}) {
     if (fs::create_directory(subdirectory)) fs::permissions(subdirectory, fs::perms::owner_all);
   }
 }
@@ -125,6 +127,22 @@ FileDescriptor ClusterDirectory::suspend_card_restarts() const {
 bool ClusterDirectory::are_card_restarts_suspended() const {
   const FileDescriptor lock(::open((path_ / kProcessDirectoryName).c_str(), O_RDONLY | O_CLOEXEC));
   return ::flock(lock.get(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK;
+}
+
+// The lock only orders commands, so a failure to take it is no error.
+FileDescriptor ClusterDirectory::register_launch() const {
+  FileDescriptor lock(::open((path_ / kLogDirectoryName).c_str(), O_RDONLY | O_CLOEXEC));
+  ::flock(lock.get(), LOCK_SH);
+  return lock;
+}
+
+void ClusterDirectory::wait_for_launches() const {
+  const FileDescriptor lock(::open((path_ / kLogDirectoryName).c_str(), O_RDONLY | O_CLOEXEC));
+  const TimePoint deadline = Clock::now() + std::chrono::seconds(10);
+  while (::flock(lock.get(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK &&
+         Clock::now() < deadline) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(10));
+  }
 }
 
 bool ClusterDirectory::has_host_state() const { return fs::exists(path_ / kHostStateFileName); }

@@ -47,6 +47,11 @@ class ClusterDirectory {
   /// Until the result is closed, the supervisor restarts no card.
   [[nodiscard]] FileDescriptor suspend_card_restarts() const;
   bool are_card_restarts_suspended() const;
+  /// Until the result is closed, wait_for_launches() waits.
+  [[nodiscard]] FileDescriptor register_launch() const;
+  /// Waits up to 10 s until no command is starting processes here, so that none locks a port. The
+  /// caller must not hold the result of acquire_lock(), which they may need.
+  void wait_for_launches() const;
 
   bool has_host_state() const;
   HostState load_host_state() const;

@@ -131,6 +131,7 @@ Launch::Launch(const ClusterDirectory& directory, const HostState& state, std::u
     : directory_(directory),
       state_(state),
       timeout_s_(timeout_s),
+      registration_(directory.register_launch()),
       ports_(state.address.ip_address, state.address.port),
       was_host_up_(is_host_up(directory)) {
   raise_open_file_limit();

@@ -119,6 +119,8 @@ class Launch {
   const ClusterDirectory& directory_;
   const HostState& state_;
   std::uint32_t timeout_s_;
+  /// Outlives `ports_`.
+  FileDescriptor registration_;
   PortAllocator ports_;
   JoinConditions join_conditions_;
   std::map<std::string, ProcessHandle> processes_;
