@@ -13,6 +13,7 @@ import re
 import shutil
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -21,6 +22,8 @@ SCRATCH_DIRECTORY = REPOSITORY_DIRECTORY / "build" / "mutation"
 PROGRAM_DIRECTORY = SCRATCH_DIRECTORY / "build" / "release" / "tests" / "simulation"
 # The simulator runs the seeds. The scenarios under load take minutes, and test no protocol rule.
 SKIPPED_TESTS = "RandomSeedTest.*:*Load*:*Slow*:*Distant*:*Weak*:Wrong*"
+# These seeds run before the scenarios are built.
+FIRST_SEED_COUNT = 150
 
 
 @dataclass(frozen=True)
@@ -453,30 +456,57 @@ def apply_edit(edit: Edit, text: str) -> str:
     return edited_text
 
 
-def detect_failures(name: str, seed_count: int, job_count: int) -> bool:
-    """Builds and runs the scratch copy, prints a summary, and returns whether anything failed."""
+def build_targets(targets: list[str], job_count: int) -> None:
     build = subprocess.run(
-        ["cmake", "--build", "build/release", "--parallel", str(job_count), "--target",
-         "simulator", "simulation_test", "interface_test"],
+        ["cmake", "--build", "build/release", "--parallel", str(job_count), "--target", *targets],
         cwd=SCRATCH_DIRECTORY, capture_output=True, text=True)
     if build.returncode != 0:
         sys.exit(build.stdout + build.stderr)
-    seeds = subprocess.run(
-        [PROGRAM_DIRECTORY / "simulator", f"--count={seed_count}", f"--jobs={job_count}"],
-        capture_output=True, text=True)
-    scenarios = [
-        subprocess.run([program, f"--gtest_filter=-{SKIPPED_TESTS}"],
-                       capture_output=True, text=True)
-        for program in (PROGRAM_DIRECTORY / "simulation_test",
-                        PROGRAM_DIRECTORY.parent / "interface_test")]
-    output = "".join(run.stdout for run in scenarios)
-    failed_names = sorted(set(re.findall(r"FAILED  \] \w+\.([\w/]+)", output)))
-    seed_lines = seeds.stdout.splitlines() or [f"exit status {seeds.returncode}"]
-    print(f"{name}: {seed_lines[-1].split(';')[0]}; {len(failed_names)} scenarios failed")
-    for line in seed_lines[:-1][:1] + failed_names[:3]:
-        print(f"    {line}")
-    sys.stdout.flush()
-    return seeds.returncode != 0 or any(run.returncode != 0 for run in scenarios)
+
+
+def find_failing_seed(seeds: range, job_count: int) -> str | None:
+    """Returns the simulator's report of the first failure, or None if all seeds pass."""
+    if not seeds:
+        return None
+    build_targets(["simulator"], job_count)
+    run = subprocess.run(
+        [PROGRAM_DIRECTORY / "simulator", f"--seed={seeds.start}", f"--count={len(seeds)}",
+         f"--jobs={job_count}", "--max-failures=1"], capture_output=True, text=True)
+    if run.returncode == 0:
+        return None
+    return (run.stdout.splitlines() or [f"the simulator exited with status {run.returncode}"])[0]
+
+
+def find_failing_scenario(program: Path, job_count: int) -> str | None:
+    """Returns the name of a test of `program` that fails or crashes, or None if all pass."""
+    build_targets([program.name], job_count)
+
+    def run_shard(shard_index: int) -> str | None:
+        run = subprocess.run(
+            [program, f"--gtest_filter=-{SKIPPED_TESTS}", "--gtest_fail_fast"],
+            env={**os.environ, "GTEST_TOTAL_SHARDS": str(job_count),
+                 "GTEST_SHARD_INDEX": str(shard_index)}, capture_output=True, text=True)
+        if run.returncode == 0:
+            return None
+        names = re.findall(r"FAILED  \] ([\w/]+\.[\w/]+)", run.stdout)
+        return str((names or re.findall(r"RUN      \] (\S+)", run.stdout))[-1])
+
+    with ThreadPoolExecutor(job_count) as executor:
+        return next(filter(None, executor.map(run_shard, range(job_count))), None)
+
+
+def detect_failure(name: str, seed_count: int, job_count: int) -> bool:
+    """Builds and runs the scratch copy, prints its first failure, and returns whether it has one.
+
+    The cheapest checks come first, because a mutated header recompiles every scenario.
+    """
+    seeds = range(1, seed_count + 1)
+    failure = (find_failing_seed(seeds[:FIRST_SEED_COUNT], job_count)
+               or find_failing_scenario(PROGRAM_DIRECTORY / "simulation_test", job_count)
+               or find_failing_scenario(PROGRAM_DIRECTORY.parent / "interface_test", job_count)
+               or find_failing_seed(seeds[FIRST_SEED_COUNT:], job_count))
+    print(f"{name}: {failure or 'no failure'}", flush=True)
+    return failure is not None
 
 
 def main() -> None:
@@ -492,14 +522,14 @@ def main() -> None:
     if options.check:
         return
     copy_sources()
-    if detect_failures("unchanged", options.count, options.jobs):
+    if detect_failure("unchanged", options.count, options.jobs):
         sys.exit("the unchanged sources fail")
     undetected_names = []
     for name in options.mutation or MUTATIONS:
         path = SCRATCH_DIRECTORY / "src" / MUTATIONS[name].path
         text = path.read_text()
         path.write_text(apply_edit(MUTATIONS[name], text))
-        if not detect_failures(name, options.count, options.jobs):
+        if not detect_failure(name, options.count, options.jobs):
             undetected_names.append(name)
         path.write_text(text)
     if undetected_names:
