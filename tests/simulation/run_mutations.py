@@ -352,6 +352,9 @@ MUTATIONS = {
     "last_card_write": Edit(
         "service/datapath/request_executor_last_card.cpp", "!(is_read || keeps_state(staged))",
         "(!is_read && (slot.is_empty() || decision.change == RecordChange::kDelete))"),
+    "last_card_resent_drop": Edit(
+        "service/datapath/request_executor_last_card.cpp", "if (may_drop_applied_packet ||",
+        "if ((may_drop_applied_packet && false) ||"),
     "last_card_unsaved_read": Edit(
         "service/datapath/request_executor_last_card.cpp",
         "!replicator_.has_saved_state(*staged.header, slot)", "false"),

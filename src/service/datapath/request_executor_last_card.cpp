@@ -28,9 +28,12 @@ template <typename Address>
   const bool needs_result =
       decision.change == RecordChange::kWrite && depends_on_local_state(staged.request);
   const bool is_read = decision.change == RecordChange::kNone;
-  if (kind == PacketKind::kDeleteRecord || kind == PacketKind::kLoadRecord ||
-      is_closed(slot.value) || !(is_read || keeps_state(staged)) ||
-      !replicator_.has_saved_state(*staged.header, slot)) {
+  // An earlier attempt may have changed the suspected card's copy, and no write can override it.
+  const bool may_drop_applied_packet = staged.request.is_resent() && !is_lookup(kind) &&
+                                       get_action(decision.verdict) == Action::kDrop;
+  if (may_drop_applied_packet || kind == PacketKind::kDeleteRecord ||
+      kind == PacketKind::kLoadRecord || is_closed(slot.value) ||
+      !(is_read || keeps_state(staged)) || !replicator_.has_saved_state(*staged.header, slot)) {
     decision = {
         {}, kNoRule, make_refusal(staged.request, Reason::kUnavailable), RecordChange::kNone};
   }

@@ -164,6 +164,26 @@ TEST_F(LastCardTest, reopening_that_was_in_flight_saves_no_connection) {
   EXPECT_EQ(decide_packet(kSyn), kRefused);
 }
 
+TEST_F(LastCardTest, packet_that_may_have_acted_on_the_suspected_owner_is_not_dropped) {
+  EXPECT_EQ(decide_packet(kLookup), kDropUnknown);  // A gets its lease.
+  cut_data(a_, b_);
+  const auto syn = submit_packet(kSyn);
+  const auto syn_ack = submit_packet(kSynAck);
+  commit_repair(a_, nullptr);
+  EXPECT_EQ(wait_for_verdict(syn), kTimeout);
+  EXPECT_EQ(wait_for_verdict(syn_ack), kTimeout);
+  EXPECT_EQ(decide_packet(kSynAck), kDropUnknown);  // It has no earlier attempt.
+
+  network_.remove_all_cuts();
+  b_.crash_process(false);
+  cluster_.start_member(b_.get_config().card_id);
+  resume_controller();
+  ASSERT_TRUE(environment_.run_until(
+      [&] { return cluster_.get_state().get_lost_partition_count() > 0; }, 500ms));
+  environment_.run_for(100ms);
+  EXPECT_EQ(decide_packet(kData), kAcceptEstablished);
+}
+
 TEST_F(LastCardTest, unfinished_repair_saves_no_connection) {
   cut_data(a_, b_);
   cut_data(a_, c_);
