@@ -301,7 +301,10 @@ void CardDirectory::record_stall(const Stall& stall) {
 /// A session without an alternative is kept, because its link delivers again after an outage.
 bool CardDirectory::should_abandon(const CardSession& session, bool has_embedded_route) const {
   const bool is_suspected = session.get_status() == ClusterView::CardStatus::kSuspected;
-  if (!session.is_overdue() && !(is_suspected && session.has_batches())) {
+  // A closing card does not wait for its fragment requests, and its exit can go unnoticed.
+  const bool is_leaving =
+      session.is_closing() && session.has_batches() && !listener_.has_ordered_packets(session);
+  if (!session.is_overdue() && !is_leaving && !(is_suspected && session.has_batches())) {
     return false;
   }
   return has_embedded_route || !session.has_batches() ||

@@ -20,6 +20,8 @@ class CardDirectory {
     virtual ~Listener() = default;
     /// No further verdict will come from `session`, which may be destroyed after this call.
     virtual void handle_session_loss(const IngressSession& session) = 0;
+    /// Returns whether `session` has a pending packet other than a fragment request.
+    virtual bool has_ordered_packets(const IngressSession& session) = 0;
     /// `fence` must precede all later packets.
     virtual void handle_fence(const SessionFence& fence, TimePoint now) = 0;
   };

@@ -198,6 +198,7 @@ class ClientCore final : public StateMachine,
 
   // client_core_failover.cpp: failed, late and leaving interface cards.
   void handle_session_loss(const IngressSession& session) override;
+  bool has_ordered_packets(const IngressSession& session) override;
   void handle_fence(const SessionFence& fence, TimePoint now) override;
   void select_steering(TimePoint now);
   void abandon_embedded_card(TimePoint now);

@@ -75,6 +75,12 @@ void ClientCore::handle_session_loss(const IngressSession& session) {
   }
 }
 
+bool ClientCore::has_ordered_packets(const IngressSession& session) {
+  return std::ranges::any_of(pool_.get_batches(), [&](const PacketBatch& batch) {
+    return batch.session == &session && has_ordered_packet(batch);
+  });
+}
+
 void ClientCore::resend_batch(std::uint32_t batch_index) {
   PacketBatch& batch = pool_.get_batch(batch_index);
   // The embedded card knows which of its packets had no effect, and has marked the others.

@@ -1,5 +1,6 @@
 // The restart of a cluster's only interface card, to which its clients keep sending.
 
+#include "client/fragment_tracker.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace flowring::simulation {
@@ -40,6 +41,29 @@ TEST_F(SoleInterfaceCardTest, restart_sends_no_packet_again) {
     EXPECT_EQ(wait_for_verdict(operation), kAcceptEstablished);
     EXPECT_FALSE(flow_.operations[operation].is_resent);
   }
+}
+
+TEST_F(SoleInterfaceCardTest, held_fragment_leaves_a_closing_card_whose_exit_goes_unnoticed) {
+  std::array<std::optional<Verdict>, 2> verdicts;
+  const auto submit_fragment = [&](std::uint32_t index, std::uint32_t ingress_id) {
+    Ipv4PacketSteps steps(
+        Ipv4Descriptor{{10}, {20}, 1, 443, Clients::kUnrecordedZone, 17, {}, 0, 0});
+    steps.fragment = {1, {8 * index, 8 * index + 8, index == 0}};
+    simulation_.clients.submit_unrecorded_packet(
+        steps, ingress_id, [&verdicts, index](Verdict verdict) { verdicts.at(index) = verdict; });
+  };
+  cluster_.run_command(
+      RemoveCardsCommand{{kFirstInterfaceCardId}, "", RemoveCardsCommand::Mode::kRestart});
+  submit_fragment(1, kSecondIngress);
+  environment_.run_for(FragmentTracker::kHoldTime + 2ms);
+  ASSERT_NE(simulation_.clients.get_process(1).address.host, interface_.address.host);
+  interface_.stop_process([&] { cluster_.start_member(kFirstInterfaceCardId); });
+  environment_.run_for(2ms);
+  submit_fragment(0, kFirstIngress);
+  environment_.run_for(cluster_.config.settings.suspicion_timeout * 3 / 4);
+  EXPECT_EQ(verdicts[1], kAcceptNew);
+  simulation_.wait_for_results();
+  EXPECT_EQ(verdicts[0], kAcceptNew);
 }
 
 }  // namespace
