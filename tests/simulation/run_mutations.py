@@ -22,6 +22,9 @@ SCRATCH_DIRECTORY = REPOSITORY_DIRECTORY / "build" / "mutation"
 PROGRAM_DIRECTORY = SCRATCH_DIRECTORY / "build" / "release" / "tests" / "simulation"
 # The simulator runs the seeds. The scenarios under load take minutes, and test no protocol rule.
 SKIPPED_TESTS = "RandomSeedTest.*:*Load*:*Slow*:*Distant*:*Weak*:Wrong*"
+# These take nine tenths of the other scenarios' time, so they run last.
+LONG_TESTS = ("*Cut*:*Issue*:*Contention*:*Throttled*:*Uneven*:Domain*:*LimitTest*:*PathTest*:"
+              "PathFault*:MassJoin*:*Overload*:LargeSet*:*Flood*:ClusterScale*")
 # These seeds run before the scenarios are built.
 FIRST_SEED_COUNT = 150
 
@@ -480,13 +483,13 @@ def find_failing_seed(seeds: range, job_count: int) -> str | None:
     return (run.stdout.splitlines() or [f"the simulator exited with status {run.returncode}"])[0]
 
 
-def find_failing_scenario(program: Path, job_count: int) -> str | None:
+def find_failing_scenario(program: Path, test_filter: str, job_count: int) -> str | None:
     """Returns the name of a test of `program` that fails or crashes, or None if all pass."""
     build_targets([program.name], job_count)
 
     def run_shard(shard_index: int) -> str | None:
         run = subprocess.run(
-            [program, f"--gtest_filter=-{SKIPPED_TESTS}", "--gtest_fail_fast"],
+            [program, f"--gtest_filter={test_filter}", "--gtest_fail_fast"],
             env={**os.environ, "GTEST_TOTAL_SHARDS": str(job_count),
                  "GTEST_SHARD_INDEX": str(shard_index)}, capture_output=True, text=True)
         if run.returncode == 0:
@@ -504,9 +507,12 @@ def detect_failure(name: str, seed_count: int, job_count: int) -> bool:
     The cheapest checks come first, because a mutated header recompiles every scenario.
     """
     seeds = range(1, seed_count + 1)
+    scenarios = PROGRAM_DIRECTORY / "simulation_test"
     failure = (find_failing_seed(seeds[:FIRST_SEED_COUNT], job_count)
-               or find_failing_scenario(PROGRAM_DIRECTORY / "simulation_test", job_count)
-               or find_failing_scenario(PROGRAM_DIRECTORY.parent / "interface_test", job_count)
+               or find_failing_scenario(scenarios, f"-{SKIPPED_TESTS}:{LONG_TESTS}", job_count)
+               or find_failing_scenario(PROGRAM_DIRECTORY.parent / "interface_test",
+                                        f"-{SKIPPED_TESTS}", job_count)
+               or find_failing_scenario(scenarios, f"{LONG_TESTS}-{SKIPPED_TESTS}", job_count)
                or find_failing_seed(seeds[FIRST_SEED_COUNT:], job_count))
     print(f"{name}: {failure or 'no failure'}", flush=True)
     return failure is not None
