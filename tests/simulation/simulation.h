@@ -7,6 +7,11 @@ namespace flowring::simulation {
 
 /// What a schedule of faults may cost, beyond what every run must guarantee.
 struct Expectations {
+  /// Returns true if a packet that was pending from `begin` to `end` may be refused or time out.
+  bool allows_failure(TimePoint begin, TimePoint end) const {
+    return allows_unavailability || double_failures.has_overlap(begin, end);
+  }
+
   /// Promise 4: false if at most one card is down at a time.
   bool allows_unavailability = true;
   bool allows_full_table = false;
@@ -14,6 +19,8 @@ struct Expectations {
   Duration max_delay = Duration::max();
   /// Fragment requests have no effect of their own, and may always be sent again.
   bool allows_resends = true;
+  /// From the log entry that makes one fault a failure of two domains, until its recovery.
+  Periods double_failures = {};
 };
 
 /// A cluster with its clients and all checks. Each method throws Violation when one fails.

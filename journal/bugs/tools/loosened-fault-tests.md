@@ -108,3 +108,13 @@ The checker has an older gap: it accepts a record's expiry at any time until the
 | The audit's wait for the sweep | The promised 10 s and one heartbeat interval, counted from when the audit stops expiry. It was 25 s from the end of the listing |
 | `tables_of_the_default_capacity_fit_in_a_quarter_of_the_memory` | Each card count has its own allowance, with 4 to 9 MB of slack. A second assertion fails if the slack reaches 21 MB |
 | The RST that `test_multiple_faults.py` excused after a merge | The excuse is deleted, so every RST must close. It applied to 0 of 1,109 RSTs in six runs, and 36 runs pass without it. Only a rollback still revokes saved numbers, and these tests forbid one |
+
+## The simulator's checks in 0.4.0
+
+| Check | State |
+|---|---|
+| `is_overtaken_by_expiry` | Deleted in bc9a62a4, since a record outlasts its timeout by `max_hold_ms`. Expiry excuses no refusal. `is_timely_miss` also closes the older gap: a packet that was submitted in time must not be dropped |
+| `get_max_dating_error` | Deleted in the same commit. What remains is 0.5% for drift and 1 ms for truncation |
+| The allowance for copies in transit | [Measured for each entry](../connections/stale-reset-accepted-after-failover.md), where it was the duration of a move or of a re-sent packet |
+| `detect_split_domain` | It excuses only the packets that are pending between the split and the recovery |
+| `NarrowPathTest` | "No refusal" cannot hold during the congestion, because [refusing the flood](../admission/flood-delays-writes-of-saved-connections.md) is what saves the other packets. It is asserted from 6 s after the fault, and after the path has recovered. `return_to_a_path_that_stays_narrow_fails_no_saved_packet` now covers the rejoin and the next failover. Its first form expected the same end to be failed over twice, but at 60 kB/s the ends alternate |

@@ -48,5 +48,5 @@ and a crashed card, and each controller took its own host for isolated. A card's
 
 ## Review
 
-An independent review found two of the simulator's changes weaker than before. The cut that spares the witness is drawn again. The other remains: `detect_split_domain()` permits timeouts until the end of the run,
-where it should do so only until that fault's recovery.
+An independent review found two of the simulator's changes weaker than before. The cut that spares the witness is drawn again. The other was that `detect_split_domain()` permitted timeouts until the end of the run.
+It now permits them only for packets that are pending between the split and that fault's recovery.

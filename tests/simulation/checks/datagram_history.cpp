@@ -60,7 +60,10 @@ std::string find_wrong_verdict(const DatagramHistory& datagram, Duration max_hol
 std::string find_broken_expectation(const DatagramHistory& datagram,
                                     const Expectations& expectations) {
   const TimePoint completion_time = datagram.get_completion_time();
-  if (completion_time == TimePoint::max() || expectations.allows_unavailability) {
+  const auto may_fail = [&](const FragmentOperation& operation) {
+    return expectations.allows_failure(operation.start_time, operation.end_time);
+  };
+  if (completion_time == TimePoint::max() || std::ranges::any_of(datagram.operations, may_fail)) {
     return "";
   }
   const auto has_verdict = [&](const FragmentOperation& operation) {

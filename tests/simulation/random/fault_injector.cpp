@@ -37,7 +37,10 @@ void FaultInjector::start_single_faults() {
                     [](const auto& run) { return count_complete_copies(run.assignment) >= 2; });
     if (!has_recovered) {
       last_degraded_time_ = environment_.get_time();
-    } else if (environment_.get_time() - last_degraded_time_ > 100ms) {
+      return;
+    }
+    simulation_.expectations.double_failures.set_condition(false, environment_.get_time());
+    if (environment_.get_time() - last_degraded_time_ > 100ms) {
       failed_domain_nodes_.clear();
       (this->*random_.draw_element(enabled_injectors_))(draw_target());
       last_degraded_time_ = environment_.get_time();

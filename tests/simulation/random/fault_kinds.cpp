@@ -113,7 +113,7 @@ void FaultInjector::detect_split_domain() {
   }
   if (side_names.size() > 1 && awaits_failover && !active_faults_.empty()) {
     environment_.count_probe("failed_domain_split");
-    simulation_.expectations.allows_unavailability = true;
+    simulation_.expectations.double_failures.set_condition(true, environment_.get_time());
   }
 }
 

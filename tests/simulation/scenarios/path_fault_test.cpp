@@ -279,6 +279,20 @@ TEST_P(NarrowPathTest, failover_ends_the_delays_and_refusals_while_the_path_stay
   EXPECT_EQ(get_suspected_ids().size(), 2);
 }
 
+TEST_P(NarrowPathTest, return_to_a_path_that_stays_narrow_fails_no_saved_packet) {
+  start_three_hosts();
+  EXPECT_EQ(run_flood_on_narrow_path().failed_saved_packet_count, 0);
+  ASSERT_EQ(get_suspected_ids().size(), 2);
+  wait_for_suspicion(get_suspected_ids().front(), false, 10s);
+  // Either end of the path can be failed over next.
+  ASSERT_TRUE(environment_.run_until([&] { return get_suspected_ids().size() == 4; }, 2s));
+  environment_.run_for(1s);
+  check_saved_packets(1s);
+  EXPECT_THAT(get_suspected_ids(), testing::Each(testing::AnyOf(1, 2, 4, 5)));
+  environment_.run_for(2s);
+  check_saved_packets(50ms);
+}
+
 using TwoHostPathTest = NarrowPathTest;
 
 // See journal/bugs/detector/narrow-path-is-not-failed-over.md.
