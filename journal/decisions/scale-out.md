@@ -562,3 +562,9 @@ domains, but only with small tables and on shared cores. Neither can show what a
 3. With 45 M copies on each host and 70% of the peak, does a saved packet fail when a card is added, a host fails or is slowed, or a failure domain is lost? How long does the repair take?
 
 Eight hosts of 8 vCPUs are the smallest cluster for that: it has four domains of two hosts, so three remain. `experiments/many_hosts` has the scripts.
+
+## The first run saturated the network
+
+With 125 M connections, 1.5 M new ones a second and a closed loop, the hosts carried only 5.8 M packets/s, and 1.4% of all packets failed. Three guests lost 3 to 5 vCPUs to other tenants,
+and then sent 20 to 45 MB/s. So the events were not run. The second question for eight hosts is the third above, at a load that this network carries: the profile's 150 packets per new connection,
+a quarter of the window, and `slow_delay_ms=200`, because the chosen 53 was barely above the echo's p99.
