@@ -26,3 +26,23 @@ expensive checks, and those that object to ordinary low-level code: narrowing co
 widening, easily swappable parameters, integer-to-pointer casts. Sanitizer and fuzz builds compile
 only the targets that they run. `.ci/run` continues after a failed stage, so one run reports every
 failure.
+
+## Intermittent failures
+
+A run's output is long, and only its end may be kept, so `.ci/run` ends with the failed tests and their reasons. `ring_test` took 361 s under the sanitizers, and is now 12 shards.
+
+These are the failures of two runs of the cluster tests, with 8 workers on 20 CPUs, at load averages of 40 to 130. Above a load of 32, `up` chooses a suspicion timeout of 150 ms instead of 10, so an idle machine tests other timeouts.
+
+| Test | Failures | Cause | State |
+|---|---|---|---|
+| Five cases of `test_conformance.py` | Every run | [They assumed Linux 7.3](../bugs/tools/conformance-tests-assume-one-kernel.md) | Fixed in the tests |
+| `test_fragment_does_not_pass_from_a_denied_device` | 0, and 1 of 232 repetitions | [Any re-sent orphan timed out](../bugs/fragments/orphan-fragment-times-out.md) | Fixed in the product |
+| `test_single_host_restarts_alone_but_its_copy_needs_init` | 1 | [`down` did not wait for a waiting `up`](../bugs/launcher/down-returns-before-a-waiting-up.md) | Fixed in the product |
+| `test_paused_client_blocks_no_command_and_a_killed_one_is_removed` | 1 | [A packet was pending during the pause](../bugs/client/resumed-embedded-client-fails-packets.md), by inference | The test has two cases now |
+| `test_joined_host_serves_commands_and_drains` | 1 | At a load of about 130, round trips reached 1.2 s during `card add`, and 367 packets exceeded `max_hold_ms`. No card was suspected | Not fixed |
+| `test_each_domain_fails_and_returns[two_sites-cut_power]` | 1 | Healthy cards were suspected six times in 26 s, two of them together, and 4,768 packets timed out. Another cluster stalled at about that time | Not fixed |
+
+**`card add` on a busy machine.** With five busy loops for each CPU, the longest round trip was 20 to 130 ms without a move, and 250 to 430 ms with one.
+A card yields after 0.5 ms of work, which gives a busy loop a whole time slice, so a move's many cycles probably get less than the card's share.
+With 4 ms during contention, three runs had 47, 83 and 118 ms, against 119 to 250 ms in six without it. A fourth, in the stall above, timed out 2,129 packets.
+It was not kept: a yield of over 2 ms counts as contention, so cards that share a core could keep each other in that state, and that was not measured.

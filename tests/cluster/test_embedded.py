@@ -1,16 +1,21 @@
 """Clients that steer their own packets. The fault tests have further cases."""
 
 import contextlib
+import json
 import os
 import shutil
 import signal
 import socket
 import time
 from ipaddress import ip_address
+from itertools import chain
 
 import pytest
 
-from cluster import EXECUTABLE, finish_traffic, wait_for_steering, wait_until
+from cluster import COMMAND_TIMEOUT_S, EXECUTABLE, finish_traffic, wait_for_steering, wait_until
+from fault_scenario import SETTINGS
+from faults.convergence import list_nonzero_fields
+from faults.history import parse_history
 from library_client import Descriptor, LibraryClient
 
 LIBRARY_PATH = EXECUTABLE.parent / "src/client/libflowring.so"
@@ -68,11 +73,27 @@ def test_packets_get_their_verdicts_at_a_polling_interval_above_max_hold(start_c
         poll_until_steering(client)
 
 
+def finish_paused_traffic(generator, history_path, pause_ns):
+    """Only a packet that was pending at `pause_ns`, and so exceeded max_hold_ms, may fail."""
+    report = json.loads(generator.communicate(timeout=COMMAND_TIMEOUT_S)[0])
+    assert not list_nonzero_fields(report, "wrong_verdict_count", "lost_connection_count",
+                                   "missing_verdict_count", "aborted")
+    with history_path.open() as history_file:
+        packets = list(chain(*parse_history(history_file).values()))
+    assert len(packets) == report["sent_packet_count"]
+    assert [packet for packet in packets if packet.verdict not in ("accept", "drop")
+            and not packet.send_ns < pause_ns < packet.receive_ns] == []
+
+
+@pytest.mark.parametrize("exceeds_max_hold", [True, False], ids=["beyond_hold", "within_hold"])
 @pytest.mark.parametrize("transport", ["auto", "udp"])
 def test_paused_client_blocks_no_command_and_a_killed_one_is_removed(
-        start_cluster, tmp_path, transport):
-    cluster = start_cluster("--transport", transport)
-    generator = cluster.start_traffic(1000, "1k", "2k", ["--embedded"])
+        start_cluster, tmp_path, transport, exceeds_max_hold):
+    settings = {} if exceeds_max_hold else SETTINGS
+    cluster = start_cluster(
+        "--transport", transport, *(f"--set={name}={value}" for name, value in settings.items()))
+    history_path = tmp_path / "history.tsv"
+    generator = cluster.start_traffic(1000, "1k", "2k", ["--embedded", f"--history={history_path}"])
     card = wait_for_steering(cluster)
     assert "interface card (embedded)" in cluster.run("status").stdout
     os.kill(card["pid"], signal.SIGSTOP)
@@ -83,10 +104,14 @@ def test_paused_client_blocks_no_command_and_a_killed_one_is_removed(
     wait_until(lambda: cluster.get_status()["embedded_cards"][0]["state"] == "silent")
     cluster.run("settings", "set", "dead_member_retention_ms=1000")
     wait_until(lambda: not cluster.get_status()["embedded_cards"])
+    pause_ns = time.monotonic_ns()
     os.kill(card["pid"], signal.SIGCONT)
     assert wait_for_steering(cluster)["pid"] == card["pid"]
     generator.terminate()
-    finish_traffic(generator)
+    if exceeds_max_hold:
+        finish_paused_traffic(generator, history_path, pause_ns)
+    else:
+        finish_traffic(generator)
 
     cluster.start_traffic(1000, "1k", "2k", ["--embedded"])
     os.kill(wait_for_steering(cluster)["pid"], signal.SIGKILL)

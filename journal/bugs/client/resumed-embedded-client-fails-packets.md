@@ -8,3 +8,8 @@ Six runs of that commit and six of 8ba53fc8 passed at a load average of 130, wit
 
 `test_flood_stages_divide_the_measurement` failed once on df420dc4, beside compilers, simulators and the deletion of two build trees. With 5,000 packets a second and no fault, the median latency was 470 ms, and 1,380 packets timed out.
 The generator also fell behind its schedule, and no card was suspected. Whether the whole machine stalled is unknown.
+
+**A later failure of the same test** had one `refused` packet after a pause of 16 s, with round trips of 370 ms before it. A packet that is pending at the pause waits for longer than `max_hold_ms`, so it may fail
+(rules 6 and 18). With packets forced to be pending, 1 of 16 runs timed out one of them, and none failed another packet. The failed run kept no history, so this cause is inferred.
+The test assumed that no such packet fails. It now has two cases. With default settings, only a packet that was pending during the pause may fail. With a `max_hold_ms` above the pause, none may.
+The failure of a tenth of the backlog is not explained by this, and would still fail both cases.
