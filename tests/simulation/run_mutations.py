@@ -20,11 +20,12 @@ from pathlib import Path
 REPOSITORY_DIRECTORY = Path(__file__).resolve().parents[2]
 SCRATCH_DIRECTORY = REPOSITORY_DIRECTORY / "build" / "mutation"
 PROGRAM_DIRECTORY = SCRATCH_DIRECTORY / "build" / "release" / "tests" / "simulation"
-# The simulator runs the seeds. The scenarios under load take minutes, and test no protocol rule.
-SKIPPED_TESTS = "RandomSeedTest.*:*Load*:*Slow*:*Distant*:*Weak*:Wrong*"
-# These take nine tenths of the other scenarios' time, so they run last.
-LONG_TESTS = ("*Cut*:*Issue*:*Contention*:*Throttled*:*Uneven*:Domain*:*LimitTest*:*PathTest*:"
-              "PathFault*:MassJoin*:*Overload*:LargeSet*:*Flood*:ClusterScale*")
+# The simulator runs the seeds.
+SKIPPED_TESTS = "RandomSeedTest.*"
+# These take most of the scenarios' time, so they run last.
+LONG_TESTS = ("*Load*:*Slow*:*Distant*:*Weak*:Wrong*:*Cut*:*Issue*:*Contention*:*Throttled*:"
+              "*Uneven*:Domain*:*LimitTest*:*PathTest*:PathFault*:MassJoin*:*Overload*:LargeSet*:"
+              "*Flood*:ClusterScale*")
 # These seeds run before the scenarios are built.
 FIRST_SEED_COUNT = 150
 
