@@ -22,7 +22,6 @@ starts with `Open.` if the bug is not fixed, and with `Superseded by [title](pat
 - [A narrow path between two service hosts was not failed over](bugs/detector/narrow-path-is-not-failed-over.md): **open**
 - [A slow card or host stays, and saved packets fail](bugs/detector/slow-host-fails-other-hosts-packets.md): **open**
 - [Four stalls that were never explained](bugs/detector/unexplained-stalls.md): **open**
-- [An orphan fragment gets timeout instead of drop](bugs/fragments/orphan-fragment-times-out.md): **open**
 - [No failover ended while the leader's large packets were lost](bugs/links/large-packets-of-the-leader-are-lost.md): **open**
 - [`card add` over a narrow path fails over healthy cards](bugs/placement/card-add-over-a-narrow-path.md): **open**
 - [A flood discards the results of pending packets](bugs/resends/flood-discards-write-results.md): **open**
@@ -280,6 +279,7 @@ starts with `Open.` if the bug is not fixed, and with `Superseded by [title](pat
 
 - [The bridge reordered connections that have fragments](bugs/fragments/bridge-reorders-fragmented-connections.md)
 - [A chosen identifier and offset took another datagram's verdict](bugs/fragments/chosen-identifier-takes-a-verdict.md): *superseded* by [Fragments: reassemble the headers at one owner](decisions/fragment-reassembly.md)
+- [A planned restart of an interface card delayed a spread datagram by 52 ms](bugs/fragments/closing-card-delays-held-fragments.md)
 - [Denied datagrams of alternating direction stalled the client](bugs/fragments/denied-datagrams-stall-the-client.md): *superseded in part* by [Re-sent packets without a sequencer](decisions/resent-packets.md)
 - [Dropped fragments made the table nearly full](bugs/fragments/dropped-fragments-fill-table.md): *superseded* by [Fragments: reassemble the headers at one owner](decisions/fragment-reassembly.md)
 - [A duplicated fragment made the next one an orphan](bugs/fragments/duplicate-fragment-orphans-the-next.md): *superseded* by [Fragments: reassemble the headers at one owner](decisions/fragment-reassembly.md)
@@ -298,7 +298,7 @@ starts with `Open.` if the bug is not fixed, and with `Superseded by [title](pat
 - [A named `max_hold_ms` shortened the fragment timeout](bugs/fragments/named-hold-time-shortens-fragment-timeout.md): *superseded* by [An incomplete datagram waits as long as any packet](decisions/one-timeout-for-fragments.md)
 - [Old fragment requests redirected each other until their owner was suspected](bugs/fragments/old-fragment-requests-redirect-each-other.md)
 - [An orphan stalled its flow, and denied frames filled the bridge's buffer](bugs/fragments/orphan-fragment-stalls-flow.md): *superseded in part* by [Fragments: reassemble the headers at one owner](decisions/fragment-reassembly.md)
-- [An orphan fragment gets timeout instead of drop](bugs/fragments/orphan-fragment-times-out.md): **open**
+- [An orphan fragment got timeout instead of drop](bugs/fragments/orphan-fragment-times-out.md)
 - [A flood of orphans displaced the frames of saved connections](bugs/fragments/orphan-fragments-displace-other-frames.md): *superseded in part* by [Fragments: reassemble the headers at one owner](decisions/fragment-reassembly.md)
 - [A refused datagram took an older datagram's `accept`](bugs/fragments/refused-datagram-inherits-a-verdict.md): *superseded* by [Fragments: reassemble the headers at one owner](decisions/fragment-reassembly.md)
 - [A repeated first fragment left its verdict to the next datagram](bugs/fragments/repeated-first-fragment-leaves-a-verdict.md): *superseded* by [Fragments: reassemble the headers at one owner](decisions/fragment-reassembly.md)
@@ -319,6 +319,7 @@ starts with `Open.` if the bug is not fixed, and with `Superseded by [title](pat
 - [A controller needed a policy file that it no longer used](bugs/launcher/controller-needs-unused-policy-file.md)
 - [`down` stopped in the middle of a move](bugs/launcher/down-abandons-the-move.md)
 - [Without a leader, `down` counted the copies of a dead host](bugs/launcher/down-counts-the-copies-of-a-dead-host.md)
+- [`init` found its port in use just after `down`](bugs/launcher/down-returns-before-a-waiting-up.md)
 - [`down` skipped the move while no controller answered](bugs/launcher/down-skips-the-move.md)
 - [An interrupted or re-sent command undid a later, confirmed one](bugs/launcher/earlier-command-undoes-later-one.md)
 - [The forced removal of a running host exited with 0](bugs/launcher/forced-removal-of-a-running-host-succeeds.md)
@@ -433,6 +434,7 @@ starts with `Open.` if the bug is not fixed, and with `Superseded by [title](pat
 
 ## Bugs: resends
 
+- [A dropped packet acted after a rollback](bugs/resends/dropped-packet-acts-after-a-rollback.md)
 - [A flood discards the results of pending packets](bugs/resends/flood-discards-write-results.md): **open**
 - [After a gap in the result log, two segments can swap their order](bugs/resends/gap-reorders-two-segments.md): *superseded* by [After a gap, a payload is accepted only if no order-dependent write has followed its first attempt](decisions/order-dependent-writes.md)
 - [A local card's join made a client send packets again](bugs/resends/local-card-join-resends-packets.md)
@@ -471,6 +473,7 @@ starts with `Open.` if the bug is not fixed, and with `Superseded by [title](pat
 
 ## Bugs: tools
 
+- [Five comparisons with the kernel failed on Linux 6.18](bugs/tools/conformance-tests-assume-one-kernel.md)
 - [`conntrack` rejected options that conntrack(8) takes](bugs/tools/conntrack-rejects-options-of-linux.md)
 - [The test of a distant host failed on a busy machine](bugs/tools/delay-line-starves.md)
 - [The cluster fault tests ran only as root, and never timed out](bugs/tools/fault-tests-run-only-as-root.md)

@@ -123,7 +123,7 @@ so first raise `flow_log_buffer_kib` to a quarter of the connections per service
 ### Positions
 
 The records that await an [exporter](../../docs/flow-log.md) are part of each copy of their partition. The owner numbers them, above those of all earlier terms, and streams them
-like writes; a connection's last record shares a message with the write that ends it. A backfill carries them, and an entry that
+like writes; a connection's last record shares a message with the write that ends it. A backfill carries them, and the first write of a key that
 goes ahead of the backfill (rule 9) takes those of its flow along. A merge carries them too, and gives them new positions.
 
 An exporter polls every card. A complete owner answers with the oldest records that every replica has, and deletes them from all copies once the exporter acknowledges

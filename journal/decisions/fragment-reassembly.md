@@ -139,7 +139,7 @@ A client decides a datagram that is complete in its own input. If one is incompl
 
 Until step 4 every fragment has a pending request, or is being decided. A failover or a move sends those requests to the next owner, which rebuilds the
 datagram, so it needs no replica. A re-sent request replaces its earlier attempt. If it finds neither a result nor its datagram, it ends in
-`timeout`, because that attempt may have completed one. It is also a write, so that a later owner has its fence (rule 15). A request that may be as old as `max_hold_ms`
+`timeout`, [unless the result log shows](../bugs/fragments/orphan-fragment-times-out.md) that the earlier attempt completed no datagram. It is also a write, so that a later owner has its fence (rule 15). A request that may be as old as `max_hold_ms`
 is redirected before a further fragment joins it, since its client may have given it up. The interface card ends it with `timeout` if it is that old, and otherwise sends it again.
 An incomplete datagram expires seven eighths of `max_hold_ms` after its oldest request reached an interface card. Delayed requests carry that wait, so a move does not restart it. Such a request shares no batch, and so no deadline, with much younger packets.
 

@@ -39,3 +39,9 @@ The first guess was that the load also works with source NAT, since the original
 It rejects those lines, and the downloads stalled. Four uploads survived with pickup instead.
 The kernel still receives the frames of `inside`, whose MAC address `lan` shares, so the procedure sets `rp_filter` and `arp_ignore`.
 With them, a port of the router that the policy drops was unreachable.
+
+## The design pages
+
+The README and nine design pages had 26,000 words, and now have about 10,500 with the pages of limits and known issues. They explain each rule by the race that it prevents.
+The exact conditions that they dropped are in the sections "As built in 0.4.0" of the decisions, unchanged, because a paraphrase could have altered a rule.
+The rules keep their numbers, which the code cites. The complete list of promises is in `tests/README.md`, beside their tests.

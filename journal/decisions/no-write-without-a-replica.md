@@ -90,7 +90,7 @@ If no card is left for a new replica, a repair leaves the owner alone, until ano
 | Packet | Result |
 |---|---|
 | It leaves its record's state unchanged, as the data of an open or half-closed connection does | Decided. The idle timer and the acknowledgement numbers advance on the one copy, since a rollback restarts the first and takes the others for lower bounds |
-| It has no record, and creates none | Decided |
+| It has no record, and creates none | Decided. A re-sent packet that can write gets [`timeout` instead of a drop](../bugs/resends/dropped-packet-acts-after-a-rollback.md) |
 | It would open, advance or close a connection, or give a [flow to port 53](../../docs/connections.md#idle-timeouts) a longer timeout; a `conntrack` change | Refused |
 | Its record has expired, or the policy denies it | Refused, because the end cannot be saved |
 | Its record is closed | Refused, because it may belong to a new connection on that tuple |
