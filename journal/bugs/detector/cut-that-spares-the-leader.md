@@ -7,6 +7,8 @@ Open.
 **How it shows.** A host is cut from all others but the leader's, under light traffic. The first reports name one link, whose ends look alike, so the healthy end can go first and the cut host's card next.
 Their common partitions then need a merge, after which a re-sent control packet can get `timeout`. [The merge passes through the leader](crash-during-a-cut.md), so it does not wait for the cut's end.
 
+`--domains` seed 630261433 shows it on 28139230. The cut host's interface card was suspected first, then a healthy service card for its one overdue link, and 34 ms later the cut host's. Two re-sent datagrams timed out after the merge.
+
 **Failed attempts,** on six hosts at 30 packets a second:
 
 | Attempt | Result |
