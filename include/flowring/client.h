@@ -136,7 +136,9 @@ class Client {
   ChecksumMode get_checksum_mode() const;
 
   /// Declares that the program answers a packet's sender when needs_reply() is true of its verdict.
-  /// Until then, results have the to_plain_verdict().
+  /// Until then, results have the to_plain_verdict(). It makes `reject` work, and in a SYN flood
+  /// lets a real client connect in about 55 ms instead of 1 s. It is off because the program must
+  /// send the replies; call it if it can. See journal/decisions/syn-challenges.md.
   void enable_replies();
 
   /// Returns the acknowledgement number of the SYN-ACK that answers `syn` if is_challenge() is true

@@ -33,10 +33,11 @@ struct VersionedPolicy {
   RingVersion load_version = version;
 };
 
-/// Both are 0 outside a rebalance.
+/// All are 0 outside a rebalance.
 struct RebalanceProgress {
   std::uint32_t total_partition_count = 0;
   std::uint32_t moved_partition_count = 0;
+  bool is_load_shift = false;
 };
 
 /// What the leader knew when it built an entry. It is shown to operators, and decides nothing.

@@ -181,12 +181,14 @@ proto::EntryAnnotation encode_annotation(const EntryAnnotation& annotation) {
   message.set_unix_time_ms(annotation.unix_time_ms);
   message.set_rebalance_partition_count(annotation.rebalance.total_partition_count);
   message.set_moved_partition_count(annotation.rebalance.moved_partition_count);
+  message.set_is_load_shift(annotation.rebalance.is_load_shift);
   return message;
 }
 
 EntryAnnotation decode_annotation(const proto::EntryAnnotation& message) {
   return {message.unix_time_ms(),
-          {message.rebalance_partition_count(), message.moved_partition_count()}};
+          {message.rebalance_partition_count(), message.moved_partition_count(),
+           message.is_load_shift()}};
 }
 
 proto::CommandRecord encode_command_record(const CommandRecord& record) {

@@ -14,6 +14,8 @@ For the second row, the interface card could instead omit suspected cards from i
 
 Also fixed: the list of problems was 122 px high, a refresh cleared the selection in problems, addresses and events, and the error banner scrolled away.
 
-**Not fixed.** Events name no reason for a rebalance, and do not keep a flood's addresses. A flood can be reported as `overload` before it fills the quota.
+A rebalance's event says whether it shifts load. The log alone does not show that, so the entry's annotation does (`event_names_the_reason_for_a_rebalance`).
+
+**Not fixed.** Events do not keep a flood's addresses: they are derived from the log, to which a flood adds nothing. A flood can be reported as `overload` before it fills the quota.
 
 **Tests.** `test_dashboard_figures.py`.

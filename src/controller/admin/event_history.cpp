@@ -99,7 +99,10 @@ void EventHistory::update_rebalance() {
   }
   ClusterEvent* event = was_open ? find_last_rebalance(events_) : nullptr;
   if (event == nullptr) {
-    event = &add_event(Kind::kRebalance, "a rebalance started");
+    event = &add_event(Kind::kRebalance,
+                       annotation.rebalance.is_load_shift
+                           ? "a rebalance started to even out the cards' load"
+                           : "a rebalance started after a change of cards or settings");
   }
   event->outcome =
       fmt::format("{} partitions moved in {:.2f} s", annotation.rebalance.total_partition_count,

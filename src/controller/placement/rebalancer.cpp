@@ -77,9 +77,13 @@ void Rebalancer::update_progress(TimePoint now) {
   const RebalanceProgress& logged = state_.get_annotation().rebalance;
   const std::uint32_t total_count = std::max(
       logged.total_partition_count, logged.moved_partition_count + moving_partition_count_);
-  progress_ = is_rebalancing_
-                  ? RebalanceProgress{total_count, total_count - moving_partition_count_}
-                  : RebalanceProgress{};
+  const bool is_load_shift = was_rebalancing
+                                 ? progress_.is_load_shift
+                                 : ring_manager_.get_load_shift_version() == state_.get_version();
+  progress_ =
+      is_rebalancing_
+          ? RebalanceProgress{total_count, total_count - moving_partition_count_, is_load_shift}
+          : RebalanceProgress{};
   const RebalanceCheckpoint checkpoint{state_.get_version(), now, transfers_,
                                        peers_.get_copied_record_count()};
   const bool has_new_plan = std::exchange(plan_generation_, targets_.get_plan_generation()) !=

@@ -133,6 +133,7 @@ void RingManager::shift_load(const PeerRecordTable& peers, const AssignmentSumma
     const bool is_usable = plan->load_version == state_.get_version() && !plan->tokens.empty();
     if (is_usable) {
       add_planned_tokens(*plan, builder);
+      load_shift_version_ = builder.get_version();
       plan_ = plan;  // update_tokens() adds any further parts.
     }
     load_monitor_.handle_plan_result(is_usable, now);

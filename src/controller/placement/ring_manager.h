@@ -39,6 +39,8 @@ class RingManager {
   /// Likewise, for tokens that shift load between cards. `is_settled`: no partition is moving.
   void shift_load(const PeerRecordTable& peers, const AssignmentSummary& summary, bool is_settled,
                   EntryBuilder& builder, TimePoint now);
+  /// The version of the last entry in which shift_load() began a shift, or 0.
+  RingVersion get_load_shift_version() const { return load_shift_version_; }
 
   /// Returns a ring for the start of a cluster, or nullptr while one is being planned. It may have
   /// been planned for the `cards` of an earlier call.
@@ -64,6 +66,7 @@ class RingManager {
   LoadMonitor load_monitor_;
   /// The ring version under which `load_monitor_` took its samples.
   RingVersion sampled_version_ = 0;
+  RingVersion load_shift_version_ = 0;
   /// Of the latest tokens, if this controller planned them.
   RecordFactors record_factors_;
 

@@ -371,6 +371,20 @@ TEST_F(SlowCardTest, controller_moves_partitions_away_and_then_stops) {
   EXPECT_EQ(get_state().get_version(), version);
 }
 
+TEST_F(SlowCardTest, event_names_the_reason_for_a_rebalance) {
+  const auto get_last_rebalance = [this] {
+    const std::vector<ClusterEvent> events = get_status().events;
+    const auto found = std::ranges::find(events.rbegin(), events.rend(),
+                                         ClusterEvent::Kind::kRebalance, &ClusterEvent::kind);
+    return found == events.rend() ? "" : found->message;
+  };
+  network_.run_for(6s);
+  EXPECT_EQ(get_last_rebalance(), "a rebalance started to even out the cards' load");
+  run_command(SetSettingsCommand{{{"max_load_shift_percent", "0"}, {"virtual_node_count", "40"}}});
+  network_.run_for(2s);
+  EXPECT_EQ(get_last_rebalance(), "a rebalance started after a change of cards or settings");
+}
+
 TEST_F(SlowCardTest, setting_disables_load_shifts) {
   run_command(SetSettingsCommand{{{"max_load_shift_percent", "0"}}});
   const RingVersion version = get_state().get_version();
