@@ -5,6 +5,7 @@
 #include <cmath>
 
 #include "ring/balance.h"
+#include "ring/card_set.h"
 #include "ring/traffic_model.h"
 
 namespace flowring {
@@ -32,11 +33,12 @@ class RecordBounds {
   RecordBounds(std::span<const RingCard> cards, double max_excess)
       : cards_(cards), max_excess_{max_excess, max_excess} {}
 
-  /// Accepts any imbalance that `placement` already has.
+  /// Accepts any imbalance that `placement` already has, or that the separation of copies requires.
   void relax_bounds(const Placement& placement) {
     const Imbalance imbalance = measure_imbalance(cards_, placement);
-    max_excess_ = {std::max(max_excess_.owned, imbalance.owned),
-                   std::max(max_excess_.held, imbalance.held)};
+    max_excess_ = {
+        std::max(max_excess_.owned, imbalance.owned),
+        std::max({max_excess_.held, imbalance.held, compute_separation_excess(placement)})};
     max_failover_excess_ =
         std::max(max_failover_excess_, measure_failover_imbalance(cards_, placement));
   }
@@ -48,6 +50,25 @@ class RecordBounds {
   }
 
  private:
+  /// Returns the Imbalance::held up to which a ring is on target, if some card's target is above
+  /// the bound. Otherwise returns 0.
+  double compute_separation_excess(const Placement& placement) const {
+    const ring_internal::CardSet cards(cards_);
+    const auto partition_count = static_cast<double>(placement.partitions.size());
+    double excess = 0;
+    for (ring_internal::CardIndex index = 0; index < cards.size(); ++index) {
+      const ring_internal::CardShare& card = cards[index];
+      const double fair_share = 2 * card.owned_share;
+      if (card.held_share / fair_share - 1 > max_excess_.held) {
+        const double share =
+            std::min(card.held_share + kPlannerTolerance * fair_share, card.max_held_share);
+        // compute_placement() rounds its limit up to whole partitions.
+        excess = std::max(excess, (share + 1 / partition_count) / fair_share - 1);
+      }
+    }
+    return excess;
+  }
+
   std::span<const RingCard> cards_;
   Imbalance max_excess_;
   double max_failover_excess_ = kMaxFailoverExcess;

@@ -245,6 +245,25 @@ TEST_P(LoadBalancingTest, slow_card_of_two_unequal_hosts_sheds_load) {
   EXPECT_GT(run_for(30s), 0);
 }
 
+TEST_P(LoadBalancingTest, slow_card_of_a_ring_that_grew_to_two_unequal_hosts_sheds_load) {
+  add_hosts({5, 4});
+  max_held_excess_ = 0.131;
+  mean_utilization_ = 0.45;
+  start_cluster(9);
+  std::vector<Token> tokens;
+  for (std::size_t card_count = 5; card_count <= cards_.size(); ++card_count) {
+    tokens = plan_tokens(std::span(cards_).first(card_count), tokens);
+  }
+  set_tokens(tokens);
+  const CardId slow_id = GetParam() % 9;
+  const std::uint32_t initial_count = owned_counts_[slow_id];
+  slowdowns_[slow_id] = 2;
+  run_for(30s);
+  EXPECT_LT(owned_counts_[slow_id], initial_count);
+  EXPECT_EQ(run_for(300s), 0);
+  EXPECT_EQ(placement_.same_host_partition_count, 0);
+}
+
 TEST_P(LoadBalancingTest, without_min_slowdown_only_packets_are_balanced) {
   start_cluster(16);
   monitor_.set_min_slowdown_percent(0);
