@@ -197,6 +197,8 @@ MUTATIONS = {
         "if (!is_recovering(partition) && item.state == RecordState::kTombstone)"),
     "idle_timer_restart": Edit(
         "service/partition/partition.h", "promoted_at_ = now;", "(void)now;"),
+    "promotion_time_in_header": Edit(
+        "service/partition/partition.h", "header_.promotion_ms = to_tick_ms(now);", ""),
     "expiry_before_exact_age": Edit(
         "service/replication/replicator.h",
         "slot.value.has_exact_age() && is_acknowledged(partition.get_header(), slot);",

@@ -59,8 +59,7 @@ class ShortPath {
   void prepare_requests(TimePoint now) {
     for (const RecordState state : {RecordState::kClosed, RecordState::kEstablished}) {
       idle_limits_ms_[to_limit_index(state)] =
-          std::min(TransitionCache::compute_idle_limit_ms(policy_.get_rules(), state),
-                   store_.get_min_promotion_age_ms(now));
+          TransitionCache::compute_idle_limit_ms(policy_.get_rules(), state);
     }
     update_write_flags(now);
   }
@@ -160,12 +159,13 @@ class ShortPath {
         return count_verdict(kEstablishedVerdict);
       }
     }
-    if (!header.has_ordinary_replica() || lookup.is_authenticated || has_other_key(lookup))
-        [[unlikely]] {
+    const std::uint32_t now_ms = to_tick_ms(now);
+    // The RequestExecutor applies promotions to the value.
+    if (!header.has_ordinary_replica() || header.may_precede_promotion(value, now_ms) ||
+        lookup.is_authenticated || has_other_key(lookup)) [[unlikely]] {
       return std::nullopt;
     }
     const Packet packet{origin.target, origin.ring_version, origin.packet_number};
-    const std::uint32_t now_ms = to_tick_ms(now);
     if (is_tcp_state(value.state) && policy_.get_rules().is_validated(value) &&
         now_ms - value.last_seen_ms < idle_limits_ms_[to_limit_index(value.state)]) [[likely]] {
       const Transition transition = transitions_.find_transition(
@@ -234,9 +234,8 @@ class ShortPath {
                                                                             TimePoint now) {
     const TrackerRules& rules = policy_.get_rules();
     const RecordValue& value = lookup.slot->value;
-    // The RequestExecutor applies promotions and earlier timeouts to the value.
+    // The RequestExecutor applies lost acknowledgements and earlier timeouts to the value.
     if (!accepts_request(lookup) || !value.is_live() || value.has_lost_acks() ||
-        to_tick_ms(now) - value.last_seen_ms >= store_.get_min_promotion_age_ms(now) ||
         !rules.timeout_history->is_empty()) [[unlikely]] {
       return std::nullopt;
     }
@@ -290,7 +289,7 @@ class ShortPath {
 
   WriteFlags write_flags_;
   PacketStatements hit_statements_;
-  /// By to_limit_index(). A record that is idle for less has neither expired nor lost packets.
+  /// By to_limit_index(). A record that is idle for less has not expired.
   std::array<std::uint32_t, 2> idle_limits_ms_{};
   TransitionCache transitions_;
 };

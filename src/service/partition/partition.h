@@ -266,6 +266,7 @@ class alignas(kCacheLineSize) Partition {
     has_only_older_records_ =
         header_.role == PartitionRole::kOwner && to_tick_ms(term_start_time_) != to_tick_ms(now);
     promoted_at_ = now;
+    header_.promotion_ms = to_tick_ms(now);
     ownership_start_time_ = now;
     promotion_cursor_ = {};
   }

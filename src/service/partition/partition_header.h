@@ -43,16 +43,23 @@ constexpr bool is_assigned_owner(PartitionRole role) {
 /// one of few pages. See journal/decisions/short-write-path.md.
 struct alignas(kCacheLineSize) PartitionHeader {
   bool has_ordinary_replica() const { return sole_replica != kNoPeer && !is_repairing; }
+  /// Returns true if `value` may have had no packet since the partition's last promotion. Otherwise
+  /// Partition::may_lack_packets() is false.
+  bool may_precede_promotion(const RecordValue& value, std::uint32_t now_ms) const {
+    return now_ms - value.last_seen_ms >= now_ms - promotion_ms;
+  }
 
   // Writes change these.
   /// IPv4, then IPv6.
   std::array<TableLoad, 2> table_loads;
   PartitionRecordCounts counts;
-  ResultChainEnd results;
   /// An entry with kDirtyFlag is clean once every remote copy has acknowledged this item.
   WriteNumber last_write_number = 0;
+  ResultChainEnd results;
 
   // Only the Partition changes these.
+  /// to_tick_ms() of the last Partition::record_promotion(), if there was one.
+  std::uint32_t promotion_ms = 0;
   RingVersion term = 0;
   /// Of this card's copy.
   RingVersion created_version = 0;

@@ -94,12 +94,7 @@ class PartitionStore {
   /// See Partition::record_promotion().
   void record_promotion(Partition& partition, TimePoint now) {
     partition.record_promotion(now);
-    last_promotion_ms_ = to_tick_ms(now);
     refresh_views(partition);
-  }
-  /// Returns a lower bound on Partition::get_promotion_age_ms() of all partitions.
-  std::uint32_t get_min_promotion_age_ms(TimePoint now) const {
-    return to_tick_ms(now) - last_promotion_ms_;
   }
 
   /// Rule 3: while a partition has a fence, this card neither answers for it nor copies it out.
@@ -293,7 +288,6 @@ class PartitionStore {
   SparseArray<Partition> partitions_;
   std::pmr::vector<TableView> views_;
   std::uint64_t view_version_ = 0;
-  std::uint32_t last_promotion_ms_ = 0;
   std::vector<RingVersion> terms_;
   std::vector<std::uint16_t> fence_counts_;
   std::map<std::pair<PartitionId, RingVersion>, PartitionCopy> retired_copies_;
