@@ -247,3 +247,21 @@ between 2 and 12, both ways, for 140 to 200 ms. Datagrams that had already been 
 
 So the tunnel's bandwidth collapses. The delay window then keeps about 30 ms of the backlog in the network, which is all that the echo sees, and the rest waits in the relay.
 With direct links the echo itself takes 150 to 200 ms. Nothing was changed. A detour through a third host could avoid such a pair; it was not tried.
+
+## Against 09ed483
+
+The goal was twice the packets per machine, and **it is missed: the two builds are level.** Both ran 2 + 1 cards and two relays per host, with 300k connections, 128k packets in flight and no load shifts, in three alternating pairs
+(`experiments/many_hosts`). Every verdict was right, and no packet failed.
+
+| Hosts | Build | M packets/s | Bytes per packet | CPU time of cards and relays, ns per packet | Of relays | Busy time of cards |
+|---|---|---|---|---|---|---|
+| Three network namespaces | 09ed483 | 23.6, 26.1, 19.3 | 15.5–16.5 | 339, 304, 394 | 26–29 | 97, 89, 103 |
+| | 2fccd255 | 24.1, 20.1, 18.3 | 17.2–17.9 | 321, 382, 420 | 28–34 | 85, 106, 102 |
+| Eight guests of 8 vCPUs, with tunnels | 09ed483 | 52.4, 41.3, 45.5 | 20.7–21.2 | 566, 671, 670 | 166–216 | 166, 200, 176 |
+| | e891f12c | 39.7, 47.0, 53.8 | 23.3–24.0 | 738, 618, 553 | 172–214 | 204, 230, 196 |
+
+The namespaces shared their cores with other work, at a load average of about 120. Their rates therefore mean nothing, and about two thirds of their cards' CPU time is polling while another stage waits for a core. Only the ratios count.
+No function had over 10% of any process. A relay spent 58% in the kernel, 9% copying and 6% in authentication.
+
+Between guests the bound is bandwidth: the median host sent 112 to 159 MB/s with either build, where plain UDP carried 166. Twice the packets would need 10 bytes for each, and the flow id alone takes 14. The newer build sends
+12% more bytes per packet; that was not traced. Nothing was changed.

@@ -563,8 +563,61 @@ domains, but only with small tables and on shared cores. Neither can show what a
 
 Eight hosts of 8 vCPUs are the smallest cluster for that: it has four domains of two hosts, so three remain. `experiments/many_hosts` has the scripts.
 
-## The first run saturated the network
+## Method
 
-With 125 M connections, 1.5 M new ones a second and a closed loop, the hosts carried only 5.8 M packets/s, and 1.4% of all packets failed. Three guests lost 3 to 5 vCPUs to other tenants,
-and then sent 20 to 45 MB/s. So the events were not run. The second question for eight hosts is the third above, at a load that this network carries: the profile's 150 packets per new connection,
-a quarter of the window, and `slow_delay_ms=200`, because the chosen 53 was barely above the echo's p99.
+Each guest had 8 vCPUs and ran 2 + 1 cards, two relays and `generate --local-cards --workers 1 --connections 15625000 --advance-acks`, at MTU 9,000, with etcd on three hosts. Software tunnels joined the guests,
+so **the figures show how the design scales, not what a real network gives**. All loads began together, once every host had opened its connections. Every figure is one run. No generator reported a wrong verdict
+or a lost connection; one on a lost host left only its progress lines, and did not probe its connections. Delays are the median host's.
+
+## The peak on eight hosts
+
+| Run | Plain UDP of the slowest; the median host, MB/s | Window; warm-up + measured, s | M packets/s | M new/s | Bytes per packet | Saved packets refused; timeouts; connections refused | p99, ms; the echo's |
+|---|---|---|---|---|---|---|---|
+| A: e891f12c, 1.5 M new/s requested | 68; 166 | 128k; 130 + 30 | 5.8 | 1.11 | 133 | **4,617; 8.9 M; 11.5 M** | 2,072; 39 |
+| B: 2fccd255, other guests, 150 packets per new connection | 146; 214 | 32k; 70 + 40 | 28.1 | 0.19 | 38 | 0; 0; 0 | 36; 23 |
+| C: as B, with 1.5 M new/s requested | The same guests | 96k; 70 + 40 | 9.4 | 1.25 | 103 | **4,913; 104,251; 11.6 M** | 705; 25 |
+
+In A, three guests lost 3 to 5 vCPUs to other tenants, and then sent 20 to 45 MB/s. `slow_delay_ms` was 53, barely above the echo's p99, and cards were failed over as slow seven times. I blamed the guests and that setting,
+and gave B and C 200. C saturated too, with three such failovers. Most of its refusals of connections came at the end, when the failovers had left too little of `--capacity 240M`.
+
+**The limit is bytes.** In B and C the median host sent 138 and 143 MB/s, while its two service cards were 44% and 65% busy and its interface card 40%. I had expected 23 bytes per packet, as with small tables. The rest, estimated from the two runs:
+
+| Part | Cost | Of a host in B; in C, MB/s |
+|---|---|---|
+| Packets | 23 bytes each | 81; 27 |
+| New connections: their packets with keys, and writes of 48 to 96 bytes | About 550 bytes each. Opening alone took about 440 | 13; 86 |
+| Connections that idle for 10 to 15 s get a write, and their next packet another | About 100 bytes each time | About 40 |
+
+The last part grows as the rate falls: at T11's rate a cold connection has a packet every 2.5 s, and in B every 11 s. So a load that starts on idle connections first costs several times its steady bandwidth.
+By extrapolation, a host needs 360 + 105 MB/s for its 64th of T11, or 3.7 Gbit/s. That is three times what these tunnels carry under load, and 15% of a 25 Gbit/s port. CPU time would be the next limit: B's cards were busy for
+360 ns per packet, copies for load shifts included, or 5.6 cores at T11's rate before relays and clients. Fewer writes per packet would lower that, but 8 cores are probably too few.
+
+An MTU of 60,000 cut the sends from 18,000 to 3,800 a second and gained no bandwidth, in plain UDP either. Three service cards, or embedded steering, gave 22 to 38 M packets/s with small tables where 2 + 1 cards gave 31 to 45.
+One guest lost five vCPUs in all those runs, so they rank nothing.
+
+## Events on eight hosts
+
+B's guests and settings, with each host at 70% of its rate in B: 19.7 M packets/s in all, and 33 M copies per host. The counts are those of the five hosts that remained.
+
+| Time, s | Event | Saved packets that failed on healthy hosts | Worst delay, ms | Two copies again, s |
+|---|---|---|---|---|
+| 2 | The load starts on idle connections. A guest that loses 3 to 5 vCPUs is failed over as slow | **176,190**, and up to 229,000 on a host that was lost later | 16,453, behind the schedule | 40 |
+| 20 | A card is added, on that guest. It had no time of its own, because repairs overlapped it | 0 | | |
+| 43, 176 | Two more guests are failed over without an injected fault | 0 | 2,175 in the second | 132; 25 |
+| 213 | A host loses power | 0 | 1,287 | **54** |
+| 276 | A failure domain of two hosts loses power | 0 | 1,326 | **29** |
+| 321 | A host is delayed by 100 ms, and failed over after 1.7 s. Later it is capped at 200 Mbit/s | 0. Its own client had 259,000 | 1,894 | 41 |
+
+The injected faults refused at most 3,100 new connections in all on a host. **The repair misses its 10 s.** A host's 33 M copies are about 2.3 GB, or 330 MB for each survivor: 10 s would take 33 MB/s beside the load, and the slowest two survivors sent only 60 to 100 in all.
+Every repair ended with a long tail at about the pacer's minimum rate. In A one took 198 s. A higher minimum would take the bandwidth from packets on exactly those hosts, and was not tried.
+
+**The failover of a slow card does more harm than good at this size.** It discards 16 M copies, and the card returns after 5 s to be refilled over its slow link. In B nothing was failed over, eight load shifts moved a third of the slowest guest's partitions away, and no packet failed.
+
+## The question for 64 hosts
+
+Eight hosts have shown that 64 cannot carry T11's rates on this network. They leave two questions, both of which need a billion records:
+
+1. Does a cluster open, keep and find 1 G connections, with 15,000 records in each partition, where eight hosts had 2,000?
+2. A host's repair is spread over 63 survivors in place of 7, and a domain is an eighth of the cluster in place of a quarter. Does either end within 10 s, and does a saved packet fail?
+
+The memory of 16 hosts would hold them. But keepalives and their writes take about 50 MB/s for each 15.6 M connections, so 32 hosts would have no bandwidth left for a repair, and 64 is the smallest size. The run has eight domains, and `slow_delay_ms=1000`.
