@@ -608,7 +608,7 @@ B's guests and settings, with each host at 70% of its rate in B: 19.7 M packets/
 | 276 | A failure domain of two hosts loses power | 0 | 1,326 | **29** |
 | 321 | A host is delayed by 100 ms, and failed over after 1.7 s. Later it is capped at 200 Mbit/s | 0. Its own client had 259,000 | 1,894 | 41 |
 
-The injected faults refused at most 3,100 new connections in all on a host. **The repair misses its 10 s.** A host's 33 M copies are about 2.3 GB, or 330 MB for each survivor: 10 s would take 33 MB/s beside the load, and the slowest two survivors sent only 60 to 100 in all.
+The injected faults refused at most 3,400 new connections in all on a host. **The repair misses its 10 s.** A host's 33 M copies are about 2.3 GB, or 330 MB for each survivor: 10 s would take 33 MB/s beside the load, and the slowest two survivors sent only 76 to 100 in all.
 Every repair ended with a long tail at about the pacer's minimum rate. In A one took 198 s. A higher minimum would take the bandwidth from packets on exactly those hosts, and was not tried.
 
 **The failover of a slow card does more harm than good at this size.** It discards 16 M copies, and the card returns after 5 s to be refilled over its slow link. In B nothing was failed over, eight load shifts moved a third of the slowest guest's partitions away, and no packet failed.

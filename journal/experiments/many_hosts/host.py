@@ -22,6 +22,7 @@ from typing import Any
 BARRIER_PORT = 7390
 BARRIER_TIMEOUT_S = 60
 SAMPLE_INTERVAL_S = 0.5
+STATUS_INTERVAL_S = 1
 STATUS_FIELDS = ("connection_count", "capacity", "rebalancing", "degraded_partition_count",
                  "lost_partition_count", "moving_partition_count", "same_domain_partition_count")
 ROLES = ("service-card", "interface-card", "relay", "controller", "generate")
@@ -125,7 +126,7 @@ class Host:
     def record_status(self) -> None:
         events = {}
         with (self.output_directory / "status.jsonl").open("w", buffering=1) as output:
-            while not self.is_finished.wait(SAMPLE_INTERVAL_S):
+            while not self.is_finished.wait(STATUS_INTERVAL_S):
                 if not (status := self.fetch_status()):
                     continue
                 cards = [card for card in status["service_cards"] if card["reachable"]]
