@@ -97,7 +97,7 @@ class ServiceCard::Implementation final : public MemberAgent::Listener {
       copy_requester_.update_spare_share();
       output_commit_.handle_assignment_change(state_);
       executor_.schedule_full_retry();
-      executor_.redirect_fragments(change.partitions);
+      executor_.redirect_fragments(change.partitions, now);
     }
     if (change.has_member_change) {
       peers_.remove_former_members();

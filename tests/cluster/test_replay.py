@@ -1,6 +1,7 @@
 import os
 import signal
 import subprocess
+from collections import Counter
 from random import Random
 
 from replay_client import (
@@ -82,7 +83,9 @@ def test_orphans_between_the_fragments_of_a_datagram_change_no_verdict(cluster):
     orphans = [CLIENT.build_fragments(UDP, CLIENT.pack_udp(150), identifier)[-1]
                for identifier in range(1, 9000)]
     verdicts = replay_packets(cluster, [last, *orphans, first, middle])
-    assert verdicts == [NEW] + [UNKNOWN] * len(orphans) + [NEW, NEW]
+    # pytest would take ten minutes to show the difference of the whole lists.
+    assert [verdicts[0], *verdicts[-2:]] == [NEW] * 3
+    assert Counter(verdicts[1:-2]) == {UNKNOWN: len(orphans)}
 
 
 def test_fragments_at_two_clients_keep_their_verdicts_while_cards_fail(start_cluster):

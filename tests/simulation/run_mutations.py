@@ -391,7 +391,7 @@ MUTATIONS = {
     "fragment_second_attempt": Edit(
         "service/datapath/fragment_table.cpp", "may_be_known = is_resent ||", "may_be_known ="),
     "fragment_redirect": Edit(
-        "service/service_card.cpp", "executor_.redirect_fragments(change.partitions);", ""),
+        "service/service_card.cpp", "executor_.redirect_fragments(change.partitions, now);", ""),
     "fragment_orphan_timeout": Edit(
         "service/datapath/fragment_table.h", "settings.max_hold / 8", "settings.max_hold / 2"),
     "fragment_timeout_restart": Edit(

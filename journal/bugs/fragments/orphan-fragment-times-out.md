@@ -20,4 +20,5 @@ An evicted one still gets `timeout`, since a refusal promises that the datagram 
 | **Consult the result log** | The three `orphan_is_dropped_*` scenarios failed before, and pass |
 
 The first version dropped the last fragment of an accepted datagram after a declared loss, which left no gap in the result log. 5,000 seeds missed that, and `fragment_is_no_orphan_after_a_declared_loss` shows it.
-A declared loss now adds a gap, as a merge does.
+Adding a gap, as a merge does, timed out ordinary packets that had been decided before, and all four cases of `test_double_crash_loses_only_the_declared_partitions` failed.
+Each card now notes when `lost_partition_count` last changed, and only fragments consult that time.

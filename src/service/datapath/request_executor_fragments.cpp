@@ -26,7 +26,9 @@ namespace flowring {
       send_fragment_reply(key, origin, *attempts.verdict);
       return kDeferredReply;
     }
-    attempt = attempts.is_indeterminate || attempts.has_flow_result ? kResentAfterResult : kResent;
+    const bool may_have_result = attempts.has_flow_result || attempts.is_indeterminate ||
+                                 now - std::chrono::milliseconds(attempts.max_age_ms) <= loss_time_;
+    attempt = may_have_result ? kResentAfterResult : kResent;
   }
   fragments_.add_request(key, *fragment_request, origin, attempt, now);
   return kDeferredReply;
@@ -78,7 +80,11 @@ bool RequestExecutor::distinguishes_paths(bool is_ipv6, DevicePathId left,
                                                             rules.get_device_path(right));
 }
 
-void RequestExecutor::redirect_fragments(std::span<const PartitionRange> ranges) {
+void RequestExecutor::redirect_fragments(std::span<const PartitionRange> ranges, TimePoint now) {
+  if (const std::uint64_t count = state_.get_lost_partition_count();
+      std::exchange(lost_partition_count_, count) != count) {
+    loss_time_ = now;
+  }
   for (const PartitionRange& range : ranges) {
     fragments_.redirect_datagrams(range, state_);
   }

@@ -69,9 +69,6 @@ void AssignmentApplier::update_live_copy(PartitionId id, const Assignment& assig
     partition = &store_.create_partition(id, created_version);
   }
   if (own_copy->is_complete) {
-    if (!partition->is_complete() && assignment.repair_version != 0) {
-      partition->get_result_gaps().add_gap(0, to_tick_ms(now));  // A declared loss (rule 18).
-    }
     partition->mark_complete();
   }
   if (partition->get_term() != assignment.term) {
