@@ -75,7 +75,7 @@ def create_parser() -> argparse.ArgumentParser:
                  help="run in this many network namespaces, and add network faults; requires root")
     add_argument("--only", dest="event_pattern", type=lambda text: re.compile(text),
                  default="", metavar="REGEX",
-                 help="of single-faults, workloads, T13 and compare: selects runs by their names")
+                 help="of single-faults, workloads, T13, T15 and compare: selects runs by name")
     add_argument = parser.add_argument_group("T6 and T7").add_argument
     add_argument("--layout", dest="layout_name", choices=LAYOUTS,
                  help="default: chassis for T6, dedicated for T7; large is the table of T15")

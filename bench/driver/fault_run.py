@@ -15,12 +15,14 @@ from .benchmark import Benchmark
 
 
 @contextmanager
-def start_benchmark_cluster(benchmark: Benchmark) -> Iterator[Deployment]:
+def start_benchmark_cluster(benchmark: Benchmark,
+                            divides_cpus: bool = False) -> Iterator[Deployment]:
     """Keeps the logs and the history if the context is left by an error."""
     options, layout = benchmark.options, benchmark.cluster_layout
     plan = DeploymentPlan(
         layout.service_card_count, layout.interface_card_count, options.host_count, options.store,
-        options.transport, [f"--capacity={layout.capacity}", *shlex.split(options.up_arguments)])
+        options.transport, [f"--capacity={layout.capacity}", *shlex.split(options.up_arguments)],
+        divides_cpus=divides_cpus)
     directory = Path(tempfile.mkdtemp(prefix="flowring-faults-"))
     print(f"seed={options.seed}, directory={directory}", file=sys.stderr)
     with start_deployment(options.build_directory / "flowring", directory, plan) as deployment:

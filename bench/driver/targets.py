@@ -7,8 +7,10 @@ from . import flood, layout, overload, redis_peer, workloads
 from .benchmark import Benchmark, Load, Options, Result
 from .block_list import measure_block_list
 from .card_scaling import measure_card_scaling
+from .crowded_hosts import measure_growth
 from .disturbances import measure_all_events, measure_failovers, measure_membership_changes
 from .frames import measure_frames
+from .large_table import measure_large_table, measure_peak_ratio
 from .maintenance import measure_maintenance
 from .measurement import Measurement
 from .purge import measure_purge
@@ -117,8 +119,11 @@ TARGETS: dict[str, Callable[[Options], Result]] = {
     "T6-T7": measure_all_events,
     "T9": flood.measure_floods,
     "T10": measure_card_scaling,
+    "T10-growth": measure_growth,
     "T13": measure_frames,
     "T14": measure_embedded,
+    "T15": measure_large_table,
+    "T15-peak": measure_peak_ratio,
     "hot-connections": overload.measure_hot_connections,
     "slow-card": overload.measure_slow_card,
     "overload": overload.measure_overload,

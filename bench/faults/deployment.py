@@ -1,6 +1,7 @@
 """A running cluster of one or more hosts, and its processes."""
 
 import json
+import os
 import subprocess
 import time
 import tomllib
@@ -160,11 +161,14 @@ class DeploymentPlan:
     failure_domain_count: int = 0
     # Between the second failure domain and all other hosts.
     site_round_trip_s: float = 0
+    # Divides the CPUs among several hosts, so that each sees how many cards share a core.
+    divides_cpus: bool = False
 
 
 def get_host_arguments(host: Host, service_count: int, interface_count: int) -> list[str]:
-    # The hosts share one machine, so each would pin its cards to the same CPUs.
-    return [f"--host={host.directory.name}", f"--address={host.ip_address}", "--service-cpus=none",
+    # Hosts that share their CPUs would all pin their cards to the same ones.
+    cpu_arguments = [] if "taskset" in host.command_prefix else ["--service-cpus=none"]
+    return [f"--host={host.directory.name}", f"--address={host.ip_address}", *cpu_arguments,
             f"--service-cards={service_count}", f"--interface-cards={interface_count}"]
 
 
@@ -208,12 +212,18 @@ def start_deployment(executable: Path, directory: Path,
     with ExitStack() as cleanup:
         network = Network(cleanup) if plan.host_count else None
 
+        free_cpus = sorted(os.sched_getaffinity(0))
+        host_cpu_count = len(free_cpus) // ((plan.host_count or 0) + 1)
+
         def create_host(name: str) -> Host:
             host = Host(executable, directory / name)
             cleanup.callback(host.run_command, "down", "--no-wait")
             if not network:
                 return host
             ip_address, command_prefix = network.add_host()
+            if plan.divides_cpus:
+                cpus = [str(free_cpus.pop(0)) for _ in range(host_cpu_count)]
+                command_prefix = (*command_prefix, "taskset", "--cpu-list", ",".join(cpus))
             return replace(host, command_prefix=command_prefix,
                            ip_address=host.ip_address if plan.host_count == 1 else ip_address)
 
