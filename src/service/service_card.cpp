@@ -39,7 +39,7 @@ class ServiceCard::Implementation final : public MemberAgent::Listener {
         admission_(config.hash_key, state_.get_settings(), backlog_, RandomSourceReader(store_)),
         replies_(sink, state_),
         policy_(state_, agent_.get_chunk_cache(), store_, config.member.card_id,
-                config.uses_background_threads),
+                config.uses_background_threads, config.entry_scale),
         limiter_(config.member.node_id, config.hash_key, state_, store_, policy_.get_rules(),
                  loopback_),
         flow_log_(agent_, store_, peers_, connection_events_, config.read_unix_time_ms),

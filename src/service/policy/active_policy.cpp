@@ -14,6 +14,9 @@ constexpr Duration kCompilationPollInterval = 1ms;
 /// A card that yields forfeits its time slice, so a thread of similar weight takes most of its
 /// core.
 constexpr int kCompilationNiceIncrement = 15;
+/// Under any policy, a packet that revalidates a record misses the cache for its key. With more
+/// owned records, that saturates a loaded card. See journal/decisions/large-table.md.
+constexpr std::uint64_t kMaxRecordCountWithoutPrevalidation = 2'000'000;
 
 /// Makes the service cards of a host compile one after another, because each compilation takes a
 /// core. See journal/decisions/policy-reload.md.
@@ -134,8 +137,11 @@ void ActivePolicy::start_compilation() {
 void ActivePolicy::finish_compilation() {
   staged_->change = staged_->compilation.get();
   TrackerRules rules = make_next_rules(staged_->change);
+  staged_->is_revalidation_fast = is_revalidation_fast(rules, rules_.policy_generation);
+  const bool has_few_records = std::uint64_t{entry_scale_} * store_.get_owned_counts().live_count <=
+                               kMaxRecordCountWithoutPrevalidation;
   // allocate_generation() permits no generation for a policy that replaces another staged one.
-  staged_->is_ready = is_revalidation_fast(rules, rules_.policy_generation) ||
+  staged_->is_ready = (staged_->is_revalidation_fast && has_few_records) ||
                       rules_.staged_policy_generation != TrackerRules::kNoGeneration;
   if (!staged_->is_ready) {
     rules.policy_generation = allocate_generations(*rules.policy);

@@ -19,13 +19,15 @@ namespace flowring {
 /// policy ahead of its activation. Only the polling thread calls its methods.
 class ActivePolicy {
  public:
+  /// `entry_scale` is that of the ServiceCardConfig.
   ActivePolicy(const ClusterState& state, const ChunkCache& chunk_cache, PartitionStore& store,
-               CardId card_id, bool uses_background_threads)
+               CardId card_id, bool uses_background_threads, std::uint32_t entry_scale = 1)
       : state_(state),
         chunk_cache_(chunk_cache),
         store_(store),
         card_id_(card_id),
-        uses_background_threads_(uses_background_threads) {}
+        uses_background_threads_(uses_background_threads),
+        entry_scale_(entry_scale) {}
 
   /// Call after every change of the cluster state. Requires the active policy's chunks.
   void handle_state_change(TimePoint now);
@@ -51,10 +53,15 @@ class ActivePolicy {
 
   /// The reference stays valid, and follows each activation.
   const TrackerRules& get_rules() const { return rules_; }
-  /// Returns the rules of a staged policy that is too slow for each record's next packet to
-  /// evaluate, or nullptr. It is ready once the caller has revalidated the records under them.
+  /// Returns the rules of a staged policy that is too slow, or has too many records, for each
+  /// record's next packet to evaluate, or nullptr. It is ready once the caller has revalidated the
+  /// records under them.
   const TrackerRules* find_prevalidation_rules() const {
     return staged_ && staged_->rules && !staged_->is_ready ? &*staged_->rules : nullptr;
+  }
+  /// Returns true if it is only the number of records that requires such a prevalidation.
+  bool has_fast_prevalidation() const {
+    return find_prevalidation_rules() != nullptr && staged_->is_revalidation_fast;
   }
   /// Requires that find_prevalidation_rules() is not nullptr.
   void finish_prevalidation() { staged_->is_ready = true; }
@@ -82,6 +89,7 @@ class ActivePolicy {
     PolicyChange change = {};
     /// Present if records may have its generation before the activation.
     std::optional<TrackerRules> rules = {};
+    bool is_revalidation_fast = false;
     bool is_ready = false;
   };
 
@@ -102,6 +110,7 @@ class ActivePolicy {
   PartitionStore& store_;
   CardId card_id_;
   bool uses_background_threads_;
+  std::uint32_t entry_scale_;
   TrackerRules rules_;
   PickupTimer pickup_timer_;
   Timeouts timeouts_;

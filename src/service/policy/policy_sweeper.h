@@ -12,8 +12,8 @@ namespace flowring {
 
 /// Deletes the owned records that the active policy denies, and reports when every copy has
 /// acknowledged that. The controller activates no further policy before, so none can revive such a
-/// connection. Also evaluates the records under a slow staged policy, ahead of its activation.
-/// Not thread-safe. See journal/decisions/policy-reload.md.
+/// connection. Also evaluates the records under a staged policy ahead of its activation, if packets
+/// could not. Not thread-safe. See journal/decisions/policy-reload.md.
 ///
 /// A pass covers the partitions whose term began since the last pass under the same policy.
 class PolicySweeper final : public BackgroundTask {
@@ -33,6 +33,9 @@ class PolicySweeper final : public BackgroundTask {
   TaskDemand get_demand(TimePoint /*now*/) const override {
     if (pass_version_ == swept_term_ && latest_term_ <= swept_term_) [[likely]] {
       return {};
+    }
+    if (policy_.has_fast_prevalidation()) {
+      return {next_step_time_, &cpu_shares::kFastPrevalidation};
     }
     return {next_step_time_, state_.get_staged_policy().version != 0 ? &cpu_shares::kPolicyLoad
                                                                      : &cpu_shares::kRevalidation};

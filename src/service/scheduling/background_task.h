@@ -49,6 +49,8 @@ inline constexpr CpuShare kLateAddressScan{20, 20, 100};
 /// A policy sweep for which a load waits, and one for which nothing does.
 inline constexpr CpuShare kPolicyLoad{5, 5, 33};
 inline constexpr CpuShare kRevalidation{5, 2};
+/// Replaces kPolicyLoad for a small staged policy, whose classifier evicts nothing from the cache.
+inline constexpr CpuShare kFastPrevalidation{5, 15, 33};
 /// Subscribers can exceed a `ct count` while they wait for these: the count of their connections,
 /// and the reading of a partition that the card has taken over.
 inline constexpr CpuShare kLimitCount{50, 30};

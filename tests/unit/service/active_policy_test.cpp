@@ -43,6 +43,40 @@ TEST(ActivePolicyTest, card_that_cannot_start_a_thread_compiles_on_its_polling_t
   EXPECT_EQ(::getpriority(PRIO_PROCESS, 0), nice_value);
 }
 
+TEST(ActivePolicyTest, small_policy_awaits_prevalidation_only_with_millions_of_records) {
+  for (const auto& [record_count, expects_prevalidation] :
+       {std::pair(1'000'000U, false), std::pair(3'000'000U, true)}) {
+    SCOPED_TRACE(record_count);
+    TestLog log;
+    PartitionStore store(HashKey{1}, /*record_limit=*/1000, /*uses_arena=*/false);
+    store.set_partition_count(1);
+    Partition& partition = store.create_partition(0, 1);
+    store.set_role(partition, PartitionRole::kOwner);
+    const FlowId id = store.get_table_context().get_hasher().make_request(Ipv4Descriptor{}).id;
+    store.store_entry(partition, false, store.find_slot(id, false), id, nullptr,
+                      RecordValue{{}, 0, RecordState::kReplied, 0, 0, 0, 0});
+    const ChunkCache chunk_cache(log.get_state());
+    ActivePolicy policy(log.get_state(), chunk_cache, store, /*card_id=*/1,
+                        /*uses_background_threads=*/false, /*entry_scale=*/record_count);
+    const std::string text(get_example_policy_text());
+    log.commit_entry([&](EntryBuilder& builder) {
+      builder.stage_policy(text);
+      builder.activate_policy();
+    });
+    policy.handle_state_change({});
+    log.commit_entry([&](EntryBuilder& builder) {
+      builder.stage_policy(text + "insert rule inet firewall forward tcp dport 19 drop\n");
+    });
+    policy.handle_state_change({});
+    policy.poll_compilation(TimePoint(std::chrono::seconds(1)));
+
+    EXPECT_EQ(policy.has_fast_prevalidation(), expects_prevalidation);
+    EXPECT_EQ(policy.get_ready_version(), expects_prevalidation
+                                              ? log.get_state().get_active_policy().version
+                                              : log.get_state().get_staged_policy().version);
+  }
+}
+
 TEST(ActivePolicyTest, replacing_a_staged_policy_does_not_wait_for_its_compilation) {
   TestLog log;
   PartitionStore store(HashKey{1}, /*record_limit=*/1000, /*uses_arena=*/false);
