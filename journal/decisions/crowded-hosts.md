@@ -50,3 +50,24 @@ With 987 cards a message holds about three packets, and a closed loop with 82,00
 cycle costs 15 to 20 us by estimate, about half of it in the context switch. An interface card spends a quarter of its time scanning 987 queues, each on its own page.
 
 [Doorbells](doorbells.md) followed. Not built: a cycle that skips its timers when none is due.
+
+## With the later packet path
+
+Single runs of ef799535 on two otherwise idle AMD EPYC guests with 32 cores, in M packets/s. Every verdict was right.
+
+| `bench/run.py T10 --service-cards 987` | 48 cards | 987 | Share; the target is 20% | p99 with 987, ms |
+|---|---|---|---|---|
+| Default, beside a profiler | 185 | 29.2 | **16%** | 10 |
+| `--warm-up 5 --duration 4`, beside a profiler | 181 | 25.3 | **14%** | 14 |
+| The same with `--generate-arguments=--window=65536`, and no profiler | 180 | 37.3 | 21% | 28 |
+
+**The default load misses the target.** Its five workers keep 82,000 packets in flight, and a packet waits 2 to 2.5 ms for the round of about 50 cards on a core. Four times the window raises only the large cluster's rate.
+The default was left alone, so that the figures stay comparable. The profile is flat: `LinkPoller::read_messages` has 9%, context switches 5%, and the expiry sweep's walk over absent partitions 2%.
+
+`bench/run.py T10-growth` runs seven hosts and a client as network namespaces with four CPUs each. At 100,000 packets a second, it grows from 500 to 987 service cards, and then kills a host.
+
+| Run | Outcome |
+|---|---|
+| Twelve hosts that each saw all 32 CPUs | A wrong method: each chose a suspicion timeout of 35 ms, and healthy cards were suspected from the start |
+| 300,000 connections | No packet failed, and the growth had no suspicion. It took 22.5 s, with a worst delay of 1.0 s. Two copies were restored 3.1 s after the host's crash, which was also the worst delay. The suspicion timeout is 1 s |
+| 1 M connections, while the host withheld 49 s of CPU time | Stopped after 70 s, before the growth had ended, with 260 suspicions |
