@@ -230,6 +230,7 @@ starts with `Open.` if the bug is not fixed, and with `Superseded by [title](pat
 - [Clock drift dates a packet before its record's expiry](bugs/connections/drift-dates-a-packet-early.md): *superseded* by [One expiry predicate, on the owner's clock](decisions/one-expiry-predicate.md)
 - [Expired records stayed for two passes of the sweep](bugs/connections/expired-records-outlast-one-pass.md)
 - [FINs did not close a connection after a wrong RST](bugs/connections/fins-do-not-close-after-wrong-reset.md)
+- [A flush overflowed the flow log of a healthy exporter](bugs/connections/flow-log-overflow.md)
 - [Packets with impossible IP lengths were forwarded and tracked](bugs/connections/impossible-ip-lengths.md)
 - [A new owner forgot the ACKs of its first millisecond](bugs/connections/new-owner-forgets-first-acknowledgements.md)
 - [Opposite ICMP queries shared a record](bugs/connections/opposite-icmp-queries-share-a-record.md)

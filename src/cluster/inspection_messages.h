@@ -82,6 +82,8 @@ struct ScanRequest {
   /// In `header.flags`: the reply shall have no records, and end with a std::uint64_t, the number
   /// of records in the partitions that begin in its range. `filter` is ignored.
   static constexpr std::uint8_t kCountFlag = 4;
+  /// In `header.flags`: the reader deletes the records, so the card may delay them for an exporter.
+  static constexpr std::uint8_t kDeletionFlag = 8;
 
   MessageHeader header{.type = MessageType::kScanRequest};
   PositionRange range{};

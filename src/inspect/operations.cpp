@@ -68,8 +68,9 @@ std::uint64_t run_query(ReaderEndpoint& endpoint, const Query& query, bool is_de
                         (query.addresses ? 0 : AddressScanRequest::kUrgentFlag));
     return run_scan(endpoint, scan, query.format, handle_records);
   }
-  TableScan scan({.range = kWholeRing, .filter = query.filter}, endpoint.config.interface_cards,
-                 endpoint.transport);
+  ScanRequest request{.range = kWholeRing, .filter = query.filter};
+  request.header.flags = is_deleting ? ScanRequest::kDeletionFlag : 0;
+  TableScan scan(request, endpoint.config.interface_cards, endpoint.transport);
   return run_scan(endpoint, scan, query.format, handle_records);
 }
 

@@ -408,7 +408,8 @@ class ServiceCard::Implementation final : public MemberAgent::Listener {
                                   admission_,
                                   fenced_cards_};
   ExpirySweeper sweeper_{state_, store_, replicator_, executor_, policy_.get_rules()};
-  PolicySweeper policy_sweeper_{agent_, store_, replicator_, executor_, policy_};
+  FlowLogServer flow_log_server_{state_, store_, replicator_, flow_log_, loopback_};
+  PolicySweeper policy_sweeper_{agent_, store_, replicator_, executor_, policy_, flow_log_server_};
   ReplicaValidator replica_validator_{store_, policy_};
   TableResizer resizer_{store_, agent_.get_config().weight};
   ProgressReporter reporter_{agent_, store_};
@@ -422,7 +423,6 @@ class ServiceCard::Implementation final : public MemberAgent::Listener {
                                         copy_requester_, releaser_, reporter_};
   StreamReceiver stream_receiver_{state_,          store_,       policy_.get_rules(), executor_,
                                   copy_requester_, copy_sender_, reporter_,           flow_log_};
-  FlowLogServer flow_log_server_{state_, store_, replicator_, flow_log_, loopback_};
   InterimReporter interim_reporter_{state_,   store_, peers_, executor_, policy_.get_rules(),
                                     flow_log_};
   InspectionServer inspection_server_{state_,           store_,   executor_,

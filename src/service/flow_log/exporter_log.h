@@ -2,6 +2,7 @@
 
 #include <array>
 #include <map>
+#include <optional>
 
 #include <boost/dynamic_bitset.hpp>
 
@@ -64,6 +65,10 @@ class ExporterLog {
 
   /// Call after the PartitionStore has applied a change of the assignments of `range`.
   void handle_assignment_change(PartitionRange range);
+
+  // For FlowLogServer::should_delay_deletions().
+  std::optional<TimePoint> delay_start_time;
+  TimePoint last_export_time = TimePoint::min();
 
   // For FlowLogStatistics.
   TimePoint last_loss_time = TimePoint::min();

@@ -23,6 +23,7 @@ class FlowLog final : private ConnectionEvents::Listener {
 
   bool has_exporters() const { return !exporters_.empty(); }
   const std::list<ExporterLog>& get_exporters() const { return exporters_; }
+  std::list<ExporterLog>& get_exporters() { return exporters_; }
   ExporterLog* find_exporter(ExporterId id);
   std::int64_t get_unix_time_ms(TimePoint now);
   std::int64_t get_buffer_limit(FlowLogKind kind) const;

@@ -11,6 +11,13 @@ constexpr Duration kRecentLossDuration = std::chrono::minutes(5);
 constexpr std::size_t kMaxPayloadSize = kMaxMessageSize - sizeof(FlowLogReply);
 /// Bounds a step that finds only logs that it may not read yet.
 constexpr std::uint32_t kMaxVisitedLogCount = 256;
+/// Deletions wait above this part of the buffer. Interim records stay below it, and the rest holds
+/// the records of other owners and of the deletions in flight.
+constexpr std::int64_t kDeletionThresholdDivisor = 3;
+/// They do not wait for an exporter that acknowledges nothing for this long,
+constexpr Duration kExportStallTimeout = std::chrono::seconds(3);
+/// or that stays above the threshold for this long. A scan fails after 30 s without progress.
+constexpr Duration kMaxDeletionDelay = std::chrono::seconds(15);
 
 MessageType get_type(ByteSpan message) {
   const auto* header = ByteReader(message).read_value<MessageHeader>();
@@ -139,11 +146,18 @@ std::uint32_t FlowLogServer::apply_acknowledgement(NodeId reader, ByteReader mes
   if (exporter == nullptr || header.start_generation != state_.get_start_generation()) {
     return 0;
   }
+  const std::uint64_t previous_record_count = exporter->exported_record_count;
   for (const FlowLogPosition& position : positions) {
     if (find_served_partition(position.index) != nullptr) {
       flow_log_.acknowledge_records(*exporter, position);
       append_bytes(payload_, to_bytes(position));
     }
+  }
+  if (exporter->exported_record_count != previous_record_count) {
+    exporter->last_export_time = now_;
+  }
+  if (!exceeds_deletion_threshold(*exporter)) {
+    exporter->delay_start_time.reset();
   }
   sink_.send_message(reader, Channel::kData, {to_bytes(header), payload_});
   return positions.size();
@@ -158,6 +172,26 @@ const Partition* FlowLogServer::find_served_partition(FlowLogIndex index) const 
                  partition->is_complete()
              ? partition
              : nullptr;
+}
+
+bool FlowLogServer::exceeds_deletion_threshold(const ExporterLog& exporter) const {
+  return exporter.get_totals(FlowLogKind::kConnections).byte_count >
+         flow_log_.get_buffer_limit(FlowLogKind::kConnections) / kDeletionThresholdDivisor;
+}
+
+bool FlowLogServer::should_delay_deletions(TimePoint now) {
+  bool should_delay = false;
+  for (ExporterLog& exporter : flow_log_.get_exporters()) {
+    if (!exceeds_deletion_threshold(exporter) || !is_read(exporter.get_id(), now)) {
+      exporter.delay_start_time.reset();
+      continue;
+    }
+    const TimePoint start_time = exporter.delay_start_time.value_or(now);
+    exporter.delay_start_time = start_time;
+    should_delay |= now < start_time + kMaxDeletionDelay &&
+                    now < std::max(start_time, exporter.last_export_time) + kExportStallTimeout;
+  }
+  return should_delay;
 }
 
 bool FlowLogServer::is_read(ExporterId id, TimePoint now) const {

@@ -26,6 +26,10 @@ class FlowLogServer final : public BackgroundTask {
   }
   StepWork run_step(std::uint32_t entry_limit, TimePoint now) override;
 
+  /// Returns true while a background pass must end no connection, because a running exporter has
+  /// yet to make room for the records. See journal/bugs/connections/flow-log-overflow.md.
+  bool should_delay_deletions(TimePoint now);
+
   /// Call in each duty cycle.
   void advance_time(TimePoint now) { now_ = now; }
   void fill_statistics(CardStatistics& statistics) const;
@@ -45,6 +49,7 @@ class FlowLogServer final : public BackgroundTask {
                                          ExporterLog::LiveLog& live) const;
   std::uint32_t apply_acknowledgement(NodeId reader, ByteReader message);
   const Partition* find_served_partition(FlowLogIndex index) const;
+  bool exceeds_deletion_threshold(const ExporterLog& exporter) const;
   bool is_read(ExporterId id, TimePoint now) const;
 
   const ClusterState& state_;

@@ -50,6 +50,7 @@ void AddressReader::defer_partition(TimePoint now) {
 void AddressReader::finish_partition(PartitionId id) {
   progress.missing_partitions.remove_partition(id);
   ++progress.read_count;
+  progress.found_record_count += partition_records.size();
   progress.failure_count = 0;
   partitions.push_back({id, static_cast<std::uint32_t>(partition_records.size())});
   for (const RecordSummary& record : partition_records) {

@@ -33,6 +33,9 @@ struct AddressReader {
     std::deque<PartitionId> pending_ids{};
     std::size_t listed_count = 0;
     std::size_t read_count = 0;
+    std::size_t found_record_count = 0;
+    /// Its deletions would overflow the flow log.
+    bool awaits_exporter = false;
     /// The attempts at `pending_ids` that have failed in a row, and when the first has.
     std::size_t failure_count = 0;
     TimePoint failure_time{};
@@ -46,9 +49,11 @@ struct AddressReader {
   bool is_deleting() const {
     return (request.header.flags & AddressScanRequest::kDeletionFlag) != 0;
   }
-  /// Returns false while its link is full, so that it delays no other reader.
+  /// Returns false while its link is full or it awaits an exporter, so that it delays no other
+  /// reader.
   bool takes_records() const {
-    return progress.phase == Phase::kScanning && records.get_size() < kMaxRecordsPerMessage;
+    return progress.phase == Phase::kScanning && !progress.awaits_exporter &&
+           records.get_size() < kMaxRecordsPerMessage;
   }
   std::size_t get_remaining_count() const {
     return progress.listed_count - std::min(progress.listed_count, progress.read_count);

@@ -20,6 +20,8 @@ constexpr std::size_t kMaxReaderCount = 256;
 constexpr std::size_t kMaxPrefixCount = 2 * kMaxAddressCount;
 /// Building the filters takes at most one part in this many.
 constexpr std::int64_t kFilterDebtFactor = 8;
+/// A purge that finds at most this many records on the card never waits for an exporter.
+constexpr std::size_t kMaxUndelayedDeletionCount = 1024;
 
 }  // namespace
 
@@ -103,6 +105,9 @@ StepWork AddressScanner::run_step(std::uint32_t entry_limit, TimePoint now) {
   is_late_ = false;
   for (auto& [id, reader] : readers_) {
     reader.send_replies(id, state_.get_device_paths(), sink_);
+    reader.progress.awaits_exporter =
+        reader.is_deleting() && reader.progress.found_record_count > kMaxUndelayedDeletionCount &&
+        flow_log_server_.should_delay_deletions(now);
     has_work |= reader.progress.phase != Phase::kIdle;
     is_late_ |=
         (reader.takes_records() || reader.progress.phase == Phase::kWaiting) && reader.is_late(now);

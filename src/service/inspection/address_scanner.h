@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "service/datapath/request_executor.h"
+#include "service/flow_log/flow_log_server.h"
 #include "service/inspection/address_prefilter.h"
 #include "service/inspection/address_reader.h"
 #include "service/scheduling/background_task.h"
@@ -19,12 +20,14 @@ namespace flowring {
 class AddressScanner final : public BackgroundTask {
  public:
   AddressScanner(const ClusterState& state, const PartitionStore& store, RequestExecutor& executor,
-                 const Replicator& replicator, const ActivePolicy& policy, MessageSink& sink)
+                 const Replicator& replicator, const ActivePolicy& policy,
+                 FlowLogServer& flow_log_server, MessageSink& sink)
       : state_(state),
         store_(store),
         executor_(executor),
         replicator_(replicator),
         policy_(policy),
+        flow_log_server_(flow_log_server),
         sink_(sink) {}
 
   // These return false if the message is malformed. `bytes` has what follows its header.
@@ -66,6 +69,7 @@ class AddressScanner final : public BackgroundTask {
   RequestExecutor& executor_;
   const Replicator& replicator_;
   const ActivePolicy& policy_;
+  FlowLogServer& flow_log_server_;
   MessageSink& sink_;
 
   std::map<NodeId, AddressReader> readers_;

@@ -18,8 +18,8 @@ class InspectionServer {
                    ConnectionEvents& events, FlowLogServer& flow_log_server, MessageSink& sink)
       : state_(state),
         sink_(sink),
-        scanner_(state, store, executor, policy, sink),
-        address_scanner_(state, store, executor, replicator, policy, sink),
+        scanner_(state, store, executor, policy, flow_log_server, sink),
+        address_scanner_(state, store, executor, replicator, policy, flow_log_server, sink),
         publisher_(replicator, events, sink),
         flow_log_server_(flow_log_server) {}
 

@@ -12,7 +12,8 @@ constexpr std::int64_t kStepEntryCount = 240;
 /// The cache misses of starting on a partition, in entries.
 constexpr std::int64_t kPartitionCost = 12;
 constexpr std::size_t kMaxQueuedRequestCount = 256;
-/// How long a request waits for a lease, a release or a recovery before it gets an empty reply.
+/// How long a request waits for a lease, a release, a recovery or an exporter before it gets an
+/// empty reply.
 constexpr Duration kAccessTimeout = std::chrono::milliseconds(20);
 
 }  // namespace
@@ -30,7 +31,7 @@ bool RecordScanner::add_request(NodeId reader, const ScanRequest& request, TimeP
 StepWork RecordScanner::run_step(std::uint32_t /*entry_limit*/, TimePoint now) {
   const auto ready = std::find_if(queue_.begin(), queue_.end(), [&](const QueuedRequest& queued) {
     const Partition* partition = find_owned_partition(queued.request.range.begin);
-    return partition == nullptr || acquire_read_access(executor_, *partition, now) ||
+    return partition == nullptr || can_scan_partition(*partition, queued.request, now) ||
            now - queued.arrival_time >= kAccessTimeout;
   });
   if (ready == queue_.end()) {
@@ -69,6 +70,13 @@ const Partition* RecordScanner::find_owned_partition(RingPosition position) cons
   return partition != nullptr && is_assigned_owner(partition->get_role()) ? partition : nullptr;
 }
 
+bool RecordScanner::can_scan_partition(const Partition& partition, const ScanRequest& request,
+                                       TimePoint now) {
+  const bool is_deleting = (request.header.flags & ScanRequest::kDeletionFlag) != 0;
+  return !(is_deleting && flow_log_server_.should_delay_deletions(now)) &&
+         acquire_read_access(executor_, partition, now);
+}
+
 /// Fills `records_` from a prefix of the request's range, and returns the end of that prefix.
 RingPosition RecordScanner::scan_positions(const ScanRequest& request, TimePoint now) {
   const KeyFilter<Ipv4Address> ipv4_filter(request.filter);
@@ -77,7 +85,7 @@ RingPosition RecordScanner::scan_positions(const ScanRequest& request, TimePoint
   for (std::int64_t entry_budget = kStepEntryCount;
        entry_budget > 0 && position < request.range.end;) {
     const Partition* partition = find_owned_partition(position);
-    if (partition == nullptr || !acquire_read_access(executor_, *partition, now)) {
+    if (partition == nullptr || !can_scan_partition(*partition, request, now)) {
       break;
     }
     if ((request.header.flags & ScanRequest::kTraceFlag) != 0) {

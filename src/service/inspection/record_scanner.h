@@ -5,6 +5,7 @@
 
 #include "cluster/inspection_messages.h"
 #include "service/datapath/request_executor.h"
+#include "service/flow_log/flow_log_server.h"
 #include "service/scheduling/background_task.h"
 
 namespace flowring {
@@ -14,8 +15,13 @@ namespace flowring {
 class RecordScanner final : public BackgroundTask {
  public:
   RecordScanner(const ClusterState& state, const PartitionStore& store, RequestExecutor& executor,
-                const ActivePolicy& policy, MessageSink& sink)
-      : state_(state), store_(store), executor_(executor), policy_(policy), sink_(sink) {}
+                const ActivePolicy& policy, FlowLogServer& flow_log_server, MessageSink& sink)
+      : state_(state),
+        store_(store),
+        executor_(executor),
+        policy_(policy),
+        flow_log_server_(flow_log_server),
+        sink_(sink) {}
 
   /// Returns false if the range is invalid or the queue is full.
   bool add_request(NodeId reader, const ScanRequest& request, TimePoint now);
@@ -39,6 +45,7 @@ class RecordScanner final : public BackgroundTask {
   };
 
   const Partition* find_owned_partition(RingPosition position) const;
+  bool can_scan_partition(const Partition& partition, const ScanRequest& request, TimePoint now);
   RingPosition scan_positions(const ScanRequest& request, TimePoint now);
   template <typename Address>
   void scan_table(const Partition& partition, const KeyFilter<Address>& key_filter,
@@ -54,6 +61,7 @@ class RecordScanner final : public BackgroundTask {
   const PartitionStore& store_;
   RequestExecutor& executor_;
   const ActivePolicy& policy_;
+  FlowLogServer& flow_log_server_;
   MessageSink& sink_;
 
   std::list<QueuedRequest> queue_;

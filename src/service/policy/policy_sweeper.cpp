@@ -58,7 +58,7 @@ StepWork PolicySweeper::run_step(std::uint32_t entry_limit, TimePoint now) {
   for (std::size_t count = std::min(pending_count, kMaxStepPartitionCount);
        count != 0 && entry_budget > 0; --count) {
     progress = advance_partition(pending_partitions_.front(), entry_budget, now);
-    if (progress == Progress::kAwaitingAuthority || progress == Progress::kPartlyRead) {
+    if (progress == Progress::kBlocked || progress == Progress::kPartlyRead) {
       break;
     }
     if (progress == Progress::kDeferred) {
@@ -67,9 +67,8 @@ StepWork PolicySweeper::run_step(std::uint32_t entry_limit, TimePoint now) {
     pending_partitions_.pop_front();
     unvisited_count_ -= unvisited_count_ != 0 ? 1 : 0;
   }
-  if (progress == Progress::kAwaitingAuthority ||
-      (progress == Progress::kDeferred && unvisited_count_ == 0 &&
-       pending_partitions_.size() == pending_count)) {
+  if (progress == Progress::kBlocked || (progress == Progress::kDeferred && unvisited_count_ == 0 &&
+                                         pending_partitions_.size() == pending_count)) {
     next_step_time_ = now + kBlockedRetryInterval;
   }
   finish_step();
@@ -109,7 +108,7 @@ PolicySweeper::Progress PolicySweeper::advance_partition(PendingPartition& pendi
   }
   if (!pending.write_number) {
     if (!sweep_records(*partition, pending.cursor, entry_budget, now)) {
-      return Progress::kAwaitingAuthority;
+      return Progress::kBlocked;
     }
     if (!pending.cursor.is_at_end()) {
       return Progress::kPartlyRead;
@@ -142,7 +141,10 @@ bool PolicySweeper::sweep_records(Partition& partition, EntryCursor& cursor,
       }
       return;
     }
-    can_write = can_write.has_value() || executor_.can_write_records(partition, now);
+    // A staged policy awaits this pass, and must not wait for an exporter.
+    can_write = can_write.has_value() || ((state_.get_staged_policy().version != 0 ||
+                                           !flow_log_server_.should_delay_deletions(now)) &&
+                                          executor_.can_write_records(partition, now));
     if (*can_write && partition.get_remote_copies().empty()) {
       slot.value.mark_expired(to_tick_ms(now));  // It is deleted once there is a replica.
     } else if (*can_write) {

@@ -6,6 +6,7 @@
 
 #include "cluster/member_agent.h"
 #include "service/datapath/request_executor.h"
+#include "service/flow_log/flow_log_server.h"
 #include "service/scheduling/background_task.h"
 
 namespace flowring {
@@ -19,12 +20,13 @@ namespace flowring {
 class PolicySweeper final : public BackgroundTask {
  public:
   PolicySweeper(MemberAgent& agent, PartitionStore& store, Replicator& replicator,
-                RequestExecutor& executor, ActivePolicy& policy)
+                RequestExecutor& executor, ActivePolicy& policy, FlowLogServer& flow_log_server)
       : agent_(agent),
         store_(store),
         replicator_(replicator),
         executor_(executor),
-        policy_(policy) {}
+        policy_(policy),
+        flow_log_server_(flow_log_server) {}
 
   /// Call in each duty cycle. `latest_term` is the highest term in which this card has owned a
   /// partition.
@@ -52,7 +54,7 @@ class PolicySweeper final : public BackgroundTask {
     std::optional<WriteNumber> write_number;
     EntryCursor cursor{};
   };
-  enum class Progress : std::uint8_t { kFinished, kPartlyRead, kDeferred, kAwaitingAuthority };
+  enum class Progress : std::uint8_t { kFinished, kPartlyRead, kDeferred, kBlocked };
 
   void start_pass();
   void finish_step();
@@ -66,6 +68,7 @@ class PolicySweeper final : public BackgroundTask {
   Replicator& replicator_;
   RequestExecutor& executor_;
   ActivePolicy& policy_;
+  FlowLogServer& flow_log_server_;
 
   /// See the fields of CardStatistics.
   RingVersion ready_policy_version_ = 0;
