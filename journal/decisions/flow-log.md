@@ -33,6 +33,13 @@ The price is small batches: at 2 M a second, a partition gets 30 records a secon
 - **Logged packets have a second log in each partition,** with its own buffer. A card discards them while the stream is congested, and serves them only without a backlog
   of connections. Their loss count is replicated lazily, because a write for each discarded packet would let a flood load the stream after all.
 
+## Memory checks
+
+`FeatureMemory` computes a card's memory for the buffers and for subscriber limits. A name takes 22.5 bytes per record of the limit: 16, an eighth more for logged packets, and a quarter of spare capacity.
+The controller supplies the exporters, the setting and the parsed policy to `capacity set`, `card add` and a new host's `join`. `up` checks before it has opened the store, so it knows only a policy file.
+
+Restarts of cards and hosts do not count them, because a refused restart costs more than memory that may never be used. Nor does the controller's own reserve, which would lower the capacity as soon as an exporter registers.
+
 ## What the simulator found
 
 `simulator --flow-log` opens and deletes connections in turn on tuples of its own, so the verdicts give their exact number.

@@ -5,7 +5,9 @@
 #include <nlohmann/json.hpp>
 
 #include "admin/http_error.h"
+#include "admin/policy_routes.h"
 #include "cluster/capacity.h"
+#include "policy/ruleset.h"
 
 namespace flowring {
 namespace {
@@ -34,6 +36,27 @@ std::pair<std::vector<Member>, CapacitySetting> read_members(AdminBackend& backe
     }
   });
   return result;
+}
+
+/// Omits the limits while this controller lacks the policy's sets.
+FeatureMemory read_feature_memory(AdminBackend& backend) {
+  VersionedPolicy latest_policy;
+  std::uint64_t exporter_count = 0;
+  std::uint64_t flow_log_buffer_kib = 0;
+  backend.read_controller([&](const Controller& controller) {
+    latest_policy = controller.get_state().get_latest_policy();
+    exporter_count = controller.get_state().get_flow_exporters().size();
+    flow_log_buffer_kib = controller.get_state().get_settings().flow_log_buffer_kib;
+  });
+  FeatureMemory features;
+  if (const auto source =
+          latest_policy.text ? find_policy_source(backend, latest_policy) : std::nullopt) {
+    features =
+        FeatureMemory::create_for_limits(policy::parse_ruleset(source->text, source->sets).limits);
+  }
+  features.exporter_count = exporter_count;
+  features.flow_log_buffer_kib = flow_log_buffer_kib;
+  return features;
 }
 
 json read_capacity(AdminBackend& backend) {
@@ -75,6 +98,7 @@ json set_capacity(AdminBackend& backend, const HttpRequest& request) {
   SetCapacityCommand command{parse_field(parse_body(request), "capacity", 1, kMaxCapacity)};
   command.memory_bytes_by_host =
       collect_host_memory(run_admin_command(backend, request, GetStatusCommand{}).status);
+  command.features = read_feature_memory(backend);
   run_admin_command(backend, request, std::move(command));
   return read_capacity(backend);
 }
@@ -91,7 +115,8 @@ json check_card_addition(AdminBackend& backend, const HttpRequest& request) {
   const std::uint64_t card_count = parse_field(body, "service_card_count", 0, kMaxAddedCardCount);
 
   std::vector<Member> members = read_members(backend).first;
-  const std::uint64_t old_capacity = CapacityModel(members).compute_planned_capacity();
+  const FeatureMemory features = read_feature_memory(backend);
+  const std::uint64_t old_capacity = CapacityModel(members, features).compute_planned_capacity();
   for (const Member& member : members) {
     if (member.address.host == card.address.host && card.failure_domain.empty()) {
       card.failure_domain = member.failure_domain;
@@ -101,7 +126,7 @@ json check_card_addition(AdminBackend& backend, const HttpRequest& request) {
        ++card.card_id) {
     members.push_back(card);
   }
-  const CapacityModel model(members);
+  const CapacityModel model(members, features);
   const std::uint64_t capacity = model.compute_planned_capacity();
   const HostMemoryDemand demand = model.find_limiting_host();
   if (capacity < old_capacity && demand.host == card.address.host) {
@@ -111,7 +136,9 @@ json check_card_addition(AdminBackend& backend, const HttpRequest& request) {
                     "because {}",
                     old_capacity, capacity, describe_memory_shortage(demand)));
   }
-  return {{"capacity", capacity}};
+  // The launcher adds these to its own check of the host.
+  return {{"capacity", capacity},
+          {"feature_bytes_per_card", features.compute_card_bytes(card.record_limit)}};
 }
 
 }  // namespace flowring

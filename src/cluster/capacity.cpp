@@ -44,7 +44,8 @@ std::uint64_t scale_record_limit(std::uint64_t unit_record_limit, double weight)
   return static_cast<std::uint64_t>(std::ceil(static_cast<double>(unit_record_limit) * weight));
 }
 
-CapacityModel::CapacityModel(std::span<const Member> members) {
+CapacityModel::CapacityModel(std::span<const Member> members, const FeatureMemory& features)
+    : features_(features) {
   std::map<CardId, const Member*> newest_members;
   for (const Member& member : members) {
     newest_members[member.card_id] = &member;
@@ -103,6 +104,10 @@ HostMemoryDemand CapacityModel::compute_demand(std::span<const Member* const> ca
               : compute_service_card_bytes(scale_record_limit(card->get_configured_record_limit(),
                                                               limit_fraction * growth),
                                            card->weight / std::max(remaining_weight, card->weight));
+      if (card->role == MemberRole::kServiceCard) {
+        byte_count += features_.compute_card_bytes(
+            scale_record_limit(card->get_configured_record_limit(), limit_fraction));
+      }
     }
     return byte_count;
   };

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "cluster/capacity_setting.h"
+#include "cluster/feature_memory.h"
 #include "cluster/member.h"
 
 // How a capacity, the cards' record limits and the hosts' memory follow from each other. A domain
@@ -46,7 +47,8 @@ struct CapacityStatus {
 /// The newest incarnations of the cards that stay in the cluster, whether they run or not.
 class CapacityModel {
  public:
-  explicit CapacityModel(std::span<const Member> members);
+  /// Only the checks of commands pass `features`. The controller lowers no capacity for them.
+  explicit CapacityModel(std::span<const Member> members, const FeatureMemory& features = {});
 
   /// Includes those that an operator has drained.
   const std::vector<Member>& get_service_cards() const { return service_cards_; }
@@ -81,6 +83,7 @@ class CapacityModel {
   std::uint64_t find_capacity(const LimitGetter& get_limit, double weight,
                               std::uint64_t requested_capacity = 0) const;
 
+  FeatureMemory features_;
   std::vector<Member> service_cards_;
   std::vector<Member> interface_cards_;
   bool has_several_failure_domains_ = false;

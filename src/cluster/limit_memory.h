@@ -35,18 +35,16 @@ constexpr std::uint64_t compute_rate_cell_count(std::uint64_t record_limit) {
   return std::clamp<std::uint64_t>(record_limit / 64, 4096, 1U << 20U);
 }
 
-/// Returns the most memory that a card takes for `limits`.
-inline std::uint64_t compute_limit_bytes(std::span<const Limit> limits,
-                                         std::uint64_t record_limit) {
+/// Returns the most memory that a card takes for a policy with limits.
+constexpr std::uint64_t compute_limit_bytes(std::uint64_t connection_limit_count,
+                                            std::uint64_t record_limit) {
   // An entry in a list with spare capacity, and its share of the counters.
   constexpr std::uint64_t kBytesPerIndexedConnection = 13;
   // Its count, its rate, its share of the aggregator's state, and the cells.
   constexpr std::uint64_t kBytesPerTrackedSubscriber = 1024;
-  return limits.empty()
-             ? 0
-             : count_connection_limits(limits) * kBytesPerIndexedConnection *
-                       compute_max_indexed_connection_count(record_limit) +
-                   kBytesPerTrackedSubscriber * compute_max_tracked_subscriber_count(record_limit);
+  return connection_limit_count * kBytesPerIndexedConnection *
+             compute_max_indexed_connection_count(record_limit) +
+         kBytesPerTrackedSubscriber * compute_max_tracked_subscriber_count(record_limit);
 }
 
 }  // namespace flowring

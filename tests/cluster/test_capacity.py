@@ -121,3 +121,46 @@ def test_hosts_keep_the_memory_for_the_loss_of_another(create_small_host):
     first_host.run("capacity", "set", status["capacity"])
     assert not find_problem(first_host, "capacity_limited_by_memory")
     assert get_capacity(first_host) == status["capacity"]
+
+
+LIMITED_POLICY = """table inet t {
+    set subscribers { type ipv4_addr; flags dynamic; }
+    chain c { type filter hook forward priority 0;
+        ct state established accept
+        ct state new add @subscribers { ip saddr ct count over 100 } drop
+    }
+}
+"""
+
+
+def test_memory_checks_count_the_flow_log_buffers(create_small_host, tmp_path):
+    first_host, second_host = create_small_host(3000), create_small_host(3001)
+    first_host.run_up("--capacity", "100k", "--set", "flow_log_buffer_kib=1000000")
+    exporter = first_host.start("export", "--json", tmp_path / "flows.json")
+    assert exporter.stderr.readline() == "exporting\n"
+    commands = [
+        (first_host, "capacity", "set", "200k"),
+        (first_host, "card", "add"),
+        (second_host, *first_host.get_join_arguments(), "--host", "second",
+         "--service-cards", 3, "--interface-cards", 1),
+    ]
+    for host, *arguments in commands:
+        assert "too little memory" in host.run_failing(*arguments)
+    # The controller lowers no capacity for the buffers.
+    assert get_capacity(first_host) == 100_000
+
+    first_host.run("export", "forget", "default")
+    for host, *arguments in commands:
+        host.run(*arguments)
+
+
+def test_capacity_set_counts_the_limits_of_a_later_policy(create_small_host, tmp_path):
+    # The host's 5.0 GB suffice for the tables, but not for about 1.1 GB more for the limit.
+    cluster = create_small_host(5000)
+    cluster.run_up("--capacity", "100k")
+    (tmp_path / "unlimited.nft").write_text(cluster.run("policy", "show").stdout)
+    (tmp_path / "limited.nft").write_text(LIMITED_POLICY)
+    cluster.run("policy", "load", tmp_path / "limited.nft")
+    assert "too little memory" in cluster.run_failing("capacity", "set", "15M")
+    cluster.run("policy", "load", tmp_path / "unlimited.nft")
+    cluster.run("capacity", "set", "15M")

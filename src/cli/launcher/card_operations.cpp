@@ -346,7 +346,7 @@ json add_cards(const ClusterDirectory& directory, CardCounts counts, double weig
   copy_record_limit(client.get("/v1/capacity"), state);
   Launch launch(directory, state);
   launch.wait_until("a controller has checked the memory", [&] {
-    check_new_cards(client, state, counts, weight);
+    check_new_cards(directory, client, state, counts, weight);
     return true;
   });
   const CardId first_id =

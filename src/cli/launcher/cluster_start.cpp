@@ -98,9 +98,12 @@ ClusterPlan plan_cluster(const ClusterOptions& options, const HostState& previou
   state.relay_datagram_rate = options.host.relay_datagram_rate;
   state.cpu_layout = plan_cpu_layout(machine, plan.counts, options.host.cpus);
   state.record_limit = compute_record_limit(plan.capacity, plan.total_service_card_count);
-  check_memory(
-      machine, plan.counts, state.record_limit,
-      policy_text ? check_policy(*policy_text).policy->get_limits() : std::vector<Limit>{});
+  const FeatureMemory features =
+      policy_text
+          ? FeatureMemory::create_for_limits(check_policy(*policy_text).policy->get_limits())
+          : FeatureMemory{};
+  check_memory(machine, plan.counts, state.record_limit,
+               features.compute_card_bytes(state.record_limit));
   plan.timeouts =
       choose_timeouts(machine, count_cards_per_core(machine, state.cpu_layout, plan.counts), {});
   state.previously_used_etcd = previous_state.uses_etcd;

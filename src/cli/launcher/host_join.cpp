@@ -274,7 +274,7 @@ void join_cluster(const ClusterDirectory& directory, const JoinOptions& options)
     if (has_contact) copy_record_limit(client.call_any_controller("/v1/capacity"), state);
     // The cards of a returning host replace their predecessors.
     if (has_contact && client.list_host_members(state.address.host).empty()) {
-      check_new_cards(client, state, counts, options.weight);
+      check_new_cards(directory, client, state, counts, options.weight);
     } else {
       check_memory(machine, counts, scale_record_limit(state.record_limit, options.weight));
     }

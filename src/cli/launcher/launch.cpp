@@ -13,11 +13,11 @@
 #include "admin/status_json.h"
 #include "base/session_priority.h"
 #include "base/text_file.h"
+#include "cli/launcher/card_memory_check.h"
 #include "cli/launcher/etcd.h"
 #include "cli/launcher/host_drain.h"
 #include "cli/launcher/sizing.h"
 #include "client/client_config.h"
-#include "daemon/host_memory.h"
 #include "daemon/process_resources.h"
 
 namespace flowring {
@@ -43,36 +43,6 @@ std::string read_last_line(const std::filesystem::path& path) {
   std::string last_line;
   for (std::string line; std::getline(input, line);) last_line = line;
   return last_line;
-}
-
-/// Tables grow on demand, so the existing cards count with the memory that they may still take.
-void check_host_memory(const ClusterDirectory& directory, const HostState& state,
-                       std::vector<DaemonConfig> cards,
-                       const std::vector<DaemonConfig>& existing_daemons) {
-  Machine machine = inspect_machine();
-  for (const DaemonConfig& daemon : existing_daemons) {
-    const ProcessHandle process = read_pid_file(directory.get_pid_path(get_process_name(daemon)));
-    // A card that another host has removed still has its files.
-    if (daemon.role == MemberRole::kController || !is_running(process)) continue;
-    cards.push_back(daemon);
-    machine.available_memory_bytes += read_private_bytes(process.pid);
-  }
-  for (const std::size_t index : list_local_etcd_members(state)) {
-    ++machine.etcd_member_count;
-    const ProcessHandle process =
-        read_pid_file(directory.get_pid_path(get_etcd_process_name(index)));
-    if (is_running(process)) machine.available_memory_bytes += read_private_bytes(process.pid);
-  }
-  machine.available_memory_bytes =
-      std::min(machine.available_memory_bytes, machine.memory_limit_bytes);
-  CardCounts counts;
-  std::uint64_t total_record_limit = 0;
-  for (const DaemonConfig& card : cards) {
-    const bool is_service_card = card.role == MemberRole::kServiceCard;
-    ++(is_service_card ? counts.service : counts.interface);
-    total_record_limit += is_service_card ? card.record_limit : 0;
-  }
-  check_memory(machine, counts, total_record_limit / std::max(counts.service, 1U));
 }
 
 ClientConfig make_client_config(const ClusterDirectory& directory, const HostState& state,

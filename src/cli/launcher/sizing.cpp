@@ -77,17 +77,22 @@ std::uint64_t compute_record_limit(std::uint64_t capacity, std::uint32_t service
 }
 
 void check_memory(const Machine& machine, CardCounts counts, std::uint64_t record_limit,
-                  std::span<const Limit> limits) {
+                  std::uint64_t feature_bytes_per_card) {
   const double record_count = static_cast<double>(record_limit) * counts.service;
-  const double required_bytes =
-      compute_required_bytes(machine, counts, record_limit) +
-      counts.service * static_cast<double>(compute_limit_bytes(limits, record_limit));
+  const double required_bytes = compute_required_bytes(machine, counts, record_limit) +
+                                counts.service * static_cast<double>(feature_bytes_per_card);
   const auto available_bytes = static_cast<double>(machine.available_memory_bytes);
   if (required_bytes > available_bytes) {
     throw std::runtime_error(fmt::format(
-        "too little memory: {} cards with {:.0f} record copies{} need {:.1f} GB, and {:.1f} GB is "
+        "too little memory: {} cards with {:.0f} record copies{}{} need {:.1f} GB, and {:.1f} GB "
+        "is "
         "available; lower --capacity or the number of cards",
         counts.get_total(), record_count,
+        feature_bytes_per_card == 0
+            ? ""
+            : fmt::format(
+                  " and {:.0f} MB per service card for subscriber limits or flow log buffers",
+                  static_cast<double>(feature_bytes_per_card) / 1e6),
         machine.etcd_member_count == 0
             ? ""
             : fmt::format(", and {} etcd member(s),", machine.etcd_member_count),

@@ -4,7 +4,6 @@
 
 #include "cli/launcher/machine.h"
 #include "cluster/capacity.h"
-#include "cluster/limit_memory.h"
 #include "cluster/settings.h"
 
 namespace flowring {
@@ -32,9 +31,9 @@ std::uint64_t compute_record_limit(std::uint64_t capacity, std::uint32_t service
 
 /// Throws std::runtime_error unless `machine` can run the further cards `counts`, of which each
 /// service card has `record_limit`, with any sequence of IPv4 and IPv6 connections, and
-/// under a policy with `limits`.
+/// with `feature_bytes_per_card` from FeatureMemory::compute_card_bytes().
 void check_memory(const Machine& machine, CardCounts counts, std::uint64_t record_limit,
-                  std::span<const Limit> limits = {});
+                  std::uint64_t feature_bytes_per_card = 0);
 
 /// Returns failure detection timeouts that a healthy card meets under full load. `min_round_trip`
 /// is that to another host, or 0 without one.

@@ -67,6 +67,7 @@ struct SetCapacityCommand {
   std::uint64_t capacity = 0;
   /// Recent readings. A host that is missing has its Member::host_memory_bytes.
   std::map<std::string, std::uint64_t> memory_bytes_by_host = {};
+  FeatureMemory features = {};
   std::optional<FencingToken> token = {};
 };
 

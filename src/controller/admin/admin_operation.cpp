@@ -268,7 +268,8 @@ class SetCapacityOperation : public OperationBase<SetCapacityCommand> {
   std::optional<CommandScope> get_scope() const override { return CommandScope::kCards; }
 
   bool add_changes(EntryBuilder& builder, TimePoint /*now*/) override {
-    add_capacity_change(command_.capacity, command_.memory_bytes_by_host, context_.peers, builder);
+    add_capacity_change(command_.capacity, command_.memory_bytes_by_host, command_.features,
+                        context_.peers, builder);
     return true;
   }
 

@@ -115,7 +115,8 @@ void add_start_capacity(const CapacitySetting& stored, std::uint64_t capacity,
 
 void add_capacity_change(std::uint64_t capacity,
                          const std::map<std::string, std::uint64_t>& memory_bytes_by_host,
-                         const PeerRecordTable& peers, EntryBuilder& builder) {
+                         const FeatureMemory& features, const PeerRecordTable& peers,
+                         EntryBuilder& builder) {
   if (capacity == 0 || capacity > kMaxCapacity) {
     throw std::invalid_argument(
         fmt::format("capacity={} must be from 1 to {}", capacity, kMaxCapacity));
@@ -133,7 +134,7 @@ void add_capacity_change(std::uint64_t capacity,
       member.host_memory_bytes = reading->second;
     }
   }
-  const CapacityModel model(members);
+  const CapacityModel model(members, features);
   if (!is_raised) {
     check_records(capacity, model, peers);
   } else if (const HostMemoryDemand demand = model.find_limiting_host(); !demand.host.empty()) {

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "cluster/entry_builder.h"
+#include "cluster/feature_memory.h"
 #include "controller/membership/peer_record_table.h"
 
 // The controller decides every Member::record_limit, and the cards apply it.
@@ -27,7 +28,8 @@ void add_start_capacity(const CapacitySetting& stored, std::uint64_t capacity,
 /// it.
 void add_capacity_change(std::uint64_t capacity,
                          const std::map<std::string, std::uint64_t>& memory_bytes_by_host,
-                         const PeerRecordTable& peers, EntryBuilder& builder);
+                         const FeatureMemory& features, const PeerRecordTable& peers,
+                         EntryBuilder& builder);
 
 /// Keeps the limits at CapacityModel::compute_limit_fraction().
 class RecordLimitKeeper {

@@ -2,13 +2,11 @@
 
 #include <cstring>
 
+#include "cluster/feature_memory.h"
+
 namespace flowring {
 namespace {
 
-/// The default buffer of connection records. See docs/flow-log.md.
-constexpr std::int64_t kBufferBytesPerRecord = 16;
-constexpr std::int64_t kMinBufferBytes = 32 << 20;
-constexpr std::int64_t kPacketBufferDivisor = 8;
 constexpr std::int64_t kBacklogDivisor = 4;
 /// A backfill sends a log in one step, and no single tuple may fill a card's buffer.
 constexpr std::array<std::size_t, kFlowLogKindCount> kMaxLogSizes = {2 << 20, 128 << 10};
@@ -68,12 +66,8 @@ ExporterLog* FlowLog::find_exporter(ExporterId id) {
 }
 
 std::int64_t FlowLog::get_buffer_limit(FlowLogKind kind) const {
-  const std::int64_t configured_bytes =
-      std::int64_t{state_.get_settings().flow_log_buffer_kib} * 1024;
-  const auto record_limit = static_cast<std::int64_t>(store_.get_table_context().get_entry_limit());
-  const std::int64_t bytes = configured_bytes != 0
-                                 ? configured_bytes
-                                 : std::max(record_limit * kBufferBytesPerRecord, kMinBufferBytes);
+  const auto bytes = static_cast<std::int64_t>(compute_flow_log_buffer_bytes(
+      state_.get_settings().flow_log_buffer_kib, store_.get_table_context().get_entry_limit()));
   return kind == FlowLogKind::kPackets ? bytes / kPacketBufferDivisor : bytes;
 }
 

@@ -59,7 +59,9 @@ TEST(SizingTest, connection_limit_of_each_family_requires_57_more_bytes_per_conn
   const auto check_host = [&](std::uint64_t bytes_per_connection) {
     check_memory(
         make_machine(32, bytes_per_connection * 150'000'000 * 48 / 47 + 48 * 62'000'000ULL),
-        {48, 0}, compute_record_limit(150'000'000, 48), limits);
+        {48, 0}, compute_record_limit(150'000'000, 48),
+        FeatureMemory::create_for_limits(limits).compute_card_bytes(
+            compute_record_limit(150'000'000, 48)));
   };
   EXPECT_NO_THROW(check_host(260));
   EXPECT_THROW(check_host(240), std::runtime_error);
