@@ -42,7 +42,7 @@ interoperate. Rings are totally ordered, and every file and process only moves f
 ## The command died of SIGPIPE
 
 One test run ended `key rotate` with that signal while it retired the old key, which restarts etcd members. Requests to controllers blocked the signal. Those to etcd relied on the launcher, which ignores it, but a rotation
-also makes them from threads and processes without a launcher. They now block it too. This cause is read from the code, and no directed test covers it.
+also makes them from threads and processes without a launcher. They now block it too. This cause is read from the code. `request_protects_its_thread_from_sigpipe` writes to a closed socket after a request, and dies without the fix.
 
 ## An independent tester's finds
 
