@@ -7,7 +7,9 @@ namespace flowring {
 namespace {
 
 constexpr std::uint32_t kPartitionsPerStep = 2048;
-constexpr std::size_t kBytesPerStep = std::size_t{32} << 10U;
+/// Packets wait for a step, which takes about 1.4 us for each KiB of small tables.
+/// See journal/decisions/latency-tail.md.
+constexpr std::size_t kBytesPerStep = std::size_t{8} << 10U;
 constexpr Duration kIdleInterval = std::chrono::milliseconds(25);
 
 /// Returns the fraction by which a card's tables grow when another card fails or leaves. That is 0
