@@ -104,6 +104,7 @@ starts with `Open.` if the bug is not fixed, and with `Superseded by [title](pat
 - [The keyed flow hash](decisions/keyed-hash.md)
 - [Half a billion records on one machine](decisions/large-table.md)
 - [Late duplicates of a handshake](decisions/late-duplicates.md)
+- [What makes the p99 at a fixed rate](decisions/latency-tail.md)
 - [Starting and stopping clusters](decisions/launcher.md)
 - [Two limits after two failures](decisions/limits-after-two-failures.md)
 - [Link encryption](decisions/link-encryption.md)

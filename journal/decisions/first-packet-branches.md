@@ -81,3 +81,33 @@ A temporary build drew a variant for each chunk of lookups, or for each group of
 - A path of its own for the replica's creations took 268 instructions in place of 272. `-O3` changed no count by 1%.
 - **One append for the stream, the result and the waiting verdict is still not built.** Removing the result log altogether gains 5 to 6% on each card, which bounds what merging it could.
 - Wrong guess: that the loads of prefetched headers and slots, which have a third of the samples of `apply_items()`, wait for lines that a second prefetch could bring closer.
+
+## On Zen 5
+
+Three real service cards with 16,384 partitions changed their variant every 2 ms, during `T4 --connections 8M --capacity 56M`. Cells are the time in `handle_messages()` for each first packet,
+relative to the unchanged code's 200 to 250 ns, in one or two runs. Equal code differed by up to 0.005.
+
+| Variant | Time | Kept |
+|---|---|---|
+| Replica: each item prefetches the one 3 KiB later | 0.986 to 0.995, in nine runs | No: 1.005 and 1.006 with 16 cards on Zen 3 |
+| Replica: addresses and prefetches in one loop; groups of 64; one loop for each page; first lines first | 1.000 to 1.007 | |
+| Replica: no second bucket, and a probe with branches | 1.018, 1.000 | |
+| Replica: prefetch again two or four items ahead | 1.000 | |
+| Replica: 65 bytes of remainders in place of 48; 96 bytes; a third bucket too | 0.988, 0.995; 0.994, 1.000; 1.002, 0.999 | No: hardly above the noise |
+| Replica: a second pass that prefetches the exact remainder | 1.016, 1.019 | |
+| Owner: groups of 16 or 64; chunks of 64 | 0.990 to 1.010 | |
+| Owner: remainders in the sorting loop | 1.063, 1.046 | |
+| Owner: prefetch again one request ahead | 1.010, 1.005 | |
+| No prefetch of the sketch; two for each stream item; none of the write number | 0.993 to 1.009 | |
+| No prefetch of a remainder's second line, on the owner; on the replica | 1.065, 1.074; 1.036, 1.043 | |
+| The result log prefetched 32 entries ahead, or as non-temporal | 1.000 to 1.004 | |
+
+The sweep takes 5 to 6 ns for each first packet. Prefetching a whole step cost it 2 to 3% more, and skipping records younger than 1.25 s saved 11% of it, or 0.6 ns.
+
+**Page walks on a mispredicted path.** A prefetch that misses the TLB blocks retirement here too. In a loop with 56 ns of computation for each random line of 2 GiB, prefetches in batches of 32 took 80 to 83 ns
+for each line, and a rolling prefetch 160. A prefetch that never retires blocks nothing: with four of them after a `call` whose return address is then replaced, as in a retpoline, and an ordinary prefetch later, the loop took 57 ns.
+In the cards that gained nothing (0.985 to 1.021). The owner's wait for remainders mostly disappeared from the profile, but the mispredictions cost as much. A replica's 1.7 walks take longer than its 35 ns of computation,
+so it still waited. Spreading all 3.4 walks over the computation of both roles might gain 20% (an estimate). It would interleave requests with stream items, and it fails with a shadow stack, so it was not built.
+
+On an idle Zen 3 guest, ef799535 with those probes took 17.5*, 17.1 and 20.5* M first packets/s in `compare`, alternating with 21.2, 16.9* and 22.0 of 09ed483. The full `T4` gave 0.95 and 0.99 M per card core against 1.07 and 1.15,
+with one more clock reading in each cycle. **That is 0.86 to 0.89 times, so the miss remains.** No choice of prefetches closes it on either host: what is left is the page walks, which both builds have, and the instructions for results and packet numbers.

@@ -80,7 +80,7 @@ With embedded steering, 140 M packets/s (5 M per core) had a p50 of 19.2 µs and
 | 1.3 | 5, 44 | 5, 47 | | |
 | The highest rate within the limit | 2.0 | 1.9, stopped before its last step; 2.2 failed | 10.5 | 7.4 |
 
-The p99 is so flat in the rate that 4 µs decide a factor of 1.4. Even at 1.3 M packets/s it is about 25 µs above the echo's, in both builds. **That part was not attributed or removed.**
+The p99 is so flat in the rate that 4 µs decide a factor of 1.4. Even at 1.3 M packets/s it is about 25 µs above the echo's, in both builds. [A later trace](latency-tail.md) attributes that part to the packets that a timer tick delays, on another host.
 
 On a noisier guest, whose echoes had 115 to 168 µs, a6862fa0 had a p50 of 40 and 58 µs at 84 M packets/s against 34 and 42, and a p99 of 1.0 and 1.1 ms against 2.9 and 1.1.
 So the median is usually 5 to 55% higher than in 09ed483. A likely cause is the fixed part of a duty cycle: polling the background tasks, reports, held requests and fences has 13% of a service card's samples,
