@@ -21,3 +21,7 @@ None of the three has a `timeout` now.
 
 **What remains.** A packet that was sent before the gap, and whose request or verdict a failure has lost, gets `timeout` if the log no longer reaches back to that attempt:
 `packet_that_reached_no_card_survives_a_long_polling_gap` is expected to fail. No fix exists in bounded memory. Neither the client nor the owner can tell that run from one in which the packet acted and its result was discarded, and a gap can outlast any log.
+
+**Attempt.** In that test the result is not discarded by the log, but by a move: a backfill carries only the results of the last `max_hold_ms`, and the gap is 1.5 times that. With `copy_all_results` of [`known_issue_attempts.patch`](../../experiments/known_issue_attempts.patch),
+a backfill carries every result that its sender has. The FIN then gets `established`, and 2,000 seeds pass. `packet_whose_result_is_gone_times_out_without_an_effect` gets the correct verdict in place of its `timeout`.
+It was not kept, because it ends the test and not the issue. A card with over 8,700 writes a second retains twice `max_hold_ms`, so the limit would only rise from 1 to 2 s. By calculation, every repair would copy twice as many results for that.

@@ -18,8 +18,17 @@ The simulator separates the product from the machine and the generator. At 70% o
 
 **Probable cause.** The successors are uneven, and the busiest has almost no spare time for the backlog and the repair: three cards at 70% of four are at 93% on average. The benchmark's figures with more cards, and those for interface cards, were not reproduced.
 
-**Tests.** `pause_of_one_of_four_cards_delays_saved_packets_by_at_most_50_ms` and `backlog_of_any_slow_card_ends_within_1500_ms_of_its_failover` are expected to fail. No fix was tried.
+**Tests.** `pause_of_one_of_four_cards_delays_saved_packets_by_at_most_50_ms` and `backlog_of_any_slow_card_ends_within_1500_ms_of_its_failover` are expected to fail, with 71 and 277 ms in their first seed. [The survivors lack CPU time](../../decisions/failover-at-peak.md#survivors-without-spare-time), and a [window per replica](../../decisions/replica-window.md) changed nothing.
 
 ## The repeated SYN
 
-An interface card with a standing queue refuses the SYNs beyond one in 32 packets (`LinkBacklog::admit_packet`). It has no records, so it also refuses the repeated SYN of a saved connection. The connection stays. `growing_queue_refuses_no_repeated_syn_during_a_flood` is expected to fail. No fix was built. The link cannot carry every SYN, and the repetition can arrive at any interface card, so each would need the key of every half-open connection. A cache of a card's own accepted SYNs would cover only some, and let a flood that repeats its tuples congest the link.
+An interface card with a standing queue refuses the SYNs beyond one in 32 packets (`LinkBacklog::admit_packet`). It has no records, so it also refuses the repeated SYN of a saved connection. The connection stays. `growing_queue_refuses_no_repeated_syn_during_a_flood` is expected to fail. The link cannot carry every SYN, and the repetition can arrive at any interface card, so each would need the key of every half-open connection.
+
+Two rules of [`known_issue_attempts.patch`](../../experiments/known_issue_attempts.patch) were tried. Both pass that test, and neither was kept.
+
+| Rule | Result | Why not |
+|---|---|---|
+| `syn_history`: the card notes each SYN that it admits in a table of 65,536 flow hashes. One that matches an entry of at least 75 ms ago is no opening packet | The other 73 tests of the interface card and 2,000 seeds pass | It adds a pass over every batch, whose cost was not measured, and covers little. By calculation, 8% of the entries survive the 1 s until a retransmission at the chassis's ordinary 167,000 SYNs a second per card, and none at the rates of a flood. A repetition at another card is never covered |
+| `no_early_refusal`: SYNs are refused only once other packets would be | Three other tests fail, among them `flood_behind_the_backlog_of_a_stall_is_refused_before_other_packets` | The flood then fills the queue ahead of the saved packets, and a longer congestion still refuses the SYN |
+
+The 18 flood scenarios of the simulator pass with either rule, and those that print their delays print the same ones. So they probably never reach this refusal.

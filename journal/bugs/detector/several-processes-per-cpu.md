@@ -8,6 +8,6 @@ Fixed by the stall allowance of [detector-redesign.md](../../decisions/detector-
 
 **Cause.** The leader sees only the processes of its own host as runnable. A card of another host gets no [extra time](starved-cards-are-suspected.md) for its probe, and its wait looks like a pause.
 
-**No fix was tried.** Each longer wait also delays the failover of a card that has stopped. At such waits most packets time out without any suspicion, [for another reason](cpu-contention-collapses-the-rate.md).
+**No fix was tried at first.** Each longer wait also delays the failover of a card that has stopped. At such waits most packets time out without any suspicion, [for another reason](cpu-contention-collapses-the-rate.md).
 
-**Test.** `cards_that_get_a_fifth_of_a_cpu_are_not_suspected` is expected to fail.
+**Test.** `cards_that_get_a_fifth_of_a_cpu_are_not_suspected` passes.

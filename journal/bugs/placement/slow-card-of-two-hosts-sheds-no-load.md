@@ -1,7 +1,5 @@
 # A slow card of two small hosts shed no load
 
-In a [new ring with even successors](../../decisions/failover-at-peak.md), each of the 5 + 4 cards sheds some load, and its test passes. Rings that have grown to 5 + 4 were not tried.
-
 **Found by** a check of the load shifts on 28 layouts.
 
 **How it showed.** With 4 + 4, 5 + 4 or 4 + 2 + 2 service cards, a card at half speed kept all its records. It was failed over once packets kept waiting for it.
@@ -12,6 +10,10 @@ In a [new ring with even successors](../../decisions/failover-at-peak.md), each 
 
 **Cost.** Up to two more rings are planned in the background.
 
-**Still open.** With 5 + 4, host separation already makes the smaller host's cards hold 12.7% above the mean, and a shift may not raise that. Five of six cards that were tried shed nothing. `slow_card_of_two_unequal_hosts_sheds_load` is expected to fail.
+**With 5 + 4 cards,** host separation already makes the smaller host's cards hold 12.5% above the mean, and a shift could not exceed the current ring's excess. A [new ring with even successors](../../decisions/failover-at-peak.md) passed anyway.
+In a ring that had grown from one host, 8 of 9 cards shed nothing: the current ring had 12.60%, and the planned ones that met the other bounds 12.8 to 13.00%.
 
-**Tests.** `slow_card_of_two_small_hosts_sheds_load` and `slow_card_of_three_small_hosts_sheds_load`.
+Where separation puts a card's target above the bound, the bound is now the planner's tolerance of 2% above that target, up to the placement's limit of 13%. The nine cards shed 5 to 27% of their partitions, and no two copies share a host.
+A first version with exactly 13% helped only the larger host's cards, because the placement rounds its limit up to whole partitions, which gave 13.001%.
+
+**Tests.** `slow_card_of_two_small_hosts_sheds_load` and `slow_card_of_three_small_hosts_sheds_load`; `slow_card_of_two_unequal_hosts_sheds_load` and `slow_card_of_a_ring_that_grew_to_two_unequal_hosts_sheds_load`.
