@@ -43,8 +43,11 @@ MUTATIONS = {
     "lease": Edit(
         "service/replication/lease.h", "*request_time_ + duration_ / 4;", "TimePoint::max();"),
     "flow_log_backfill": Edit(
-        "service/flow_log/flow_log.cpp", "if (log == nullptr) {",
-        "if (log == nullptr || header.type == ItemType::kFlowLog) {"),
+        "service/flow_log/flow_log.cpp", "if (log == nullptr ||",
+        "if (log == nullptr || header.type == ItemType::kFlowLog ||"),
+    "flow_log_steps": Edit(
+        "service/flow_log/flow_log.cpp", "if (byte_count > byte_limit)",
+        "if (byte_count > byte_limit && false)"),
     "flow_log_merge": Edit(
         "service/flow_log/exporter_log.cpp", "retired = is_kept ?", "retired = is_kept && false ?"),
     "flow_log_output_commit": Edit(

@@ -8,7 +8,7 @@ namespace flowring {
 namespace {
 
 constexpr std::int64_t kBacklogDivisor = 4;
-/// A backfill sends a log in one step, and no single tuple may fill a card's buffer.
+/// Some operations scan a whole log, and no single tuple may fill a card's buffer.
 constexpr std::array<std::size_t, kFlowLogKindCount> kMaxLogSizes = {2 << 20, 128 << 10};
 constexpr std::size_t kMaxItemRecordsSize = 4096;
 /// Exceeds the items of one end record for all exporters, plus the item of the write.
@@ -48,7 +48,8 @@ void FlowLog::handle_state_change(const StateChange& change) {
   });
   for (const auto& [name, id] : registered) {
     if (find_exporter(id) == nullptr) {
-      exporters_.emplace_back(id, store_);
+      exporters_.emplace(std::ranges::lower_bound(exporters_, id, {}, &ExporterLog::get_id), id,
+                         store_);
     }
   }
   events_.set_event_mask(*this,
@@ -217,24 +218,38 @@ void FlowLog::send_item(ServicePeer& peer, ItemHeader header, ExporterId exporte
   std::ranges::copy(records, reinterpret_cast<std::byte*>(item + 1));
 }
 
-std::size_t FlowLog::send_logs(ServicePeer& peer, ItemHeader header, RingVersion copy_version) {
+std::size_t FlowLog::send_logs(ServicePeer& peer, ItemHeader header, RingVersion copy_version,
+                               FlowLogCursor& cursor, std::size_t byte_limit) {
   std::size_t byte_count = 0;
   for (const ExporterLog& exporter : exporters_) {
     for (const FlowLogKind kind : {FlowLogKind::kConnections, FlowLogKind::kPackets}) {
+      const std::pair name(exporter.get_id(), kind);
       const PartitionLog* log =
           exporter.find_log(get_log_index(header.partition, kind), copy_version);
-      if (log == nullptr) {
+      if (log == nullptr || name < cursor.log) {
         continue;
       }
+      if (name != cursor.log) {
+        cursor = {name, 0, log->get_last_position()};
+      }
       ByteSpan remaining = log->get_records();
-      byte_count += remaining.size();
+      remaining =
+          remaining.subspan(select_first_records(remaining, SIZE_MAX, cursor.sent_position).size());
       do {
-        const ByteSpan records = select_first_records(remaining, kMaxItemRecordsSize);
+        if (byte_count > byte_limit) {
+          return byte_count;
+        }
+        const ByteSpan records =
+            select_first_records(remaining, kMaxItemRecordsSize, cursor.end_position);
         send_item(peer, header, exporter.get_id(), kind, *log, records);
+        visit_flow_records(
+            records, [&](const FlowRecord& record) { cursor.sent_position = record.position; });
+        byte_count += records.size();
         remaining = remaining.subspan(records.size());
-      } while (!remaining.empty());
+      } while (!remaining.empty() && get_flow_record(remaining).position <= cursor.end_position);
     }
   }
+  cursor.is_at_end = true;
   return byte_count;
 }
 

@@ -2,11 +2,22 @@
 
 #include <functional>
 #include <list>
+#include <utility>
 
 #include "service/flow_log/connection_events.h"
 #include "service/flow_log/exporter_log.h"
 
 namespace flowring {
+
+/// A position in the logs of one copy. It stays valid when records or exporters come and go.
+struct FlowLogCursor {
+  /// The log that is being sent. All lower ones have been.
+  std::pair<ExporterId, FlowLogKind> log{};
+  std::uint64_t sent_position = 0;
+  /// The log's last position when its first item was sent. Later records are replicated as changes.
+  std::uint64_t end_position = 0;
+  bool is_at_end = false;
+};
 
 /// Keeps the records of the flow log until their exporters acknowledge them.
 ///
@@ -41,8 +52,10 @@ class FlowLog final : private ConnectionEvents::Listener {
   /// Removes the records up to `position` from every copy. Requires the owner.
   void acknowledge_records(ExporterLog& exporter, const FlowLogPosition& position);
 
-  /// Sends the logs of this card's copy `copy_version` as items like `header`. Returns their size.
-  std::size_t send_logs(ServicePeer& peer, ItemHeader header, RingVersion copy_version);
+  /// Sends the next `byte_limit` bytes of the logs of this card's copy `copy_version`, rounded up
+  /// to whole items like `header`, and advances `cursor`. Returns their size.
+  std::size_t send_logs(ServicePeer& peer, ItemHeader header, RingVersion copy_version,
+                        FlowLogCursor& cursor, std::size_t byte_limit);
   /// Applies an item of a stream to the live copy that it names. Returns false if it is malformed.
   bool apply_item(const FlowLogItem& item);
 
@@ -61,6 +74,7 @@ class FlowLog final : private ConnectionEvents::Listener {
   PeerTable& peers_;
   ConnectionEvents& events_;
   std::function<std::int64_t()> read_unix_time_ms_;
+  /// In the order of their ids.
   std::list<ExporterLog> exporters_;
   /// Starts at a number that no other incarnation will reach.
   std::uint64_t last_serial_number_;

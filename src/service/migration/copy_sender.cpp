@@ -3,6 +3,7 @@
 #include "service/partition/record_expiry.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "service/migration/network_copy_pacer.h"
 #include "service/replication/replicator.h"
@@ -133,7 +134,7 @@ std::uint32_t CopySender::send_entries(CopyRequest& request, const PartitionCopy
     return make_item_header(item_type, item.partition, item.term, item.copy_version, argument);
   };
   std::uint32_t entry_count = 0;
-  if (request.cursor.is_at_start()) {
+  if (!std::exchange(request.has_started, true)) {
     request.start_time = now;
     peers_.send_item(peer,
                      make_header(copy.has_complete_order_history() ? ItemType::kOrderHistory
@@ -144,10 +145,16 @@ std::uint32_t CopySender::send_entries(CopyRequest& request, const PartitionCopy
           send_results(peer, store_.get_live_partition(request.item.partition).get_results(),
                        make_header(ItemType::kBackfillResults, 0), now);
     }
+  }
+  if (!request.log_cursor.is_at_end) {
     const ItemType log_type =
         type == ItemType::kMergeEntry ? ItemType::kMergeFlowLog : ItemType::kFlowLog;
-    entry_count += flow_log_.send_logs(peer, make_header(log_type, 0), copy.created_version) /
+    entry_count += flow_log_.send_logs(peer, make_header(log_type, 0), copy.created_version,
+                                       request.log_cursor, entry_limit * sizeof(EntryItem)) /
                    sizeof(EntryItem);
+    if (!request.log_cursor.is_at_end) {
+      return entry_count;
+    }
     if (copy.get_entry_count() != 0) {
       peers_.send_item(peer, make_header(ItemType::kReserveIpv4, copy.tables[0].get_entry_count()));
       peers_.send_item(peer, make_header(ItemType::kReserveIpv6, copy.tables[1].get_entry_count()));

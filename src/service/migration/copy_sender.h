@@ -59,6 +59,9 @@ class CopySender final : public BackgroundTask {
     /// A merge, or the backfill of a partition with one complete copy.
     bool is_urgent;
     EntryCursor cursor{};
+    /// The logs precede the entries.
+    FlowLogCursor log_cursor{};
+    bool has_started = false;
     TimePoint start_time{};
     /// The number of the end marker, once the backfill is in the stream.
     WriteNumber end_number = 0;

@@ -11,7 +11,7 @@ namespace {
 class FlowLogTest : public Scenario {
  protected:
   /// Registers the name in the controller's place.
-  FlowLogTest() {
+  explicit FlowLogTest(const ClusterConfig& config = make_config()) : Scenario(config) {
     commit_entry([&](EntryBuilder& builder) {
       exporter_id_ = builder.get_version();
       builder.set_flow_exporters({{"default", exporter_id_}});
@@ -113,6 +113,70 @@ TEST_P(LaggingThirdCopyTest, record_precedes_an_entry_that_overrides_the_merged_
 }
 
 INSTANTIATE_TEST_SUITE_P(Reuse, LaggingThirdCopyTest, testing::Bool());
+
+class LongFlowLogTest : public FlowLogTest {
+ protected:
+  static constexpr std::size_t kRecordCount = 1000;
+
+  /// Copying the log takes 42 ms of CPU time.
+  LongFlowLogTest() : FlowLogTest(make_slow_config()) {
+    for (std::size_t count = 0; count < kRecordCount; ++count) {
+      end_unrecorded_connection();
+    }
+    // A backfill also brings the write results of the last `max_hold`.
+    environment_.run_for(2 * cluster_.config.settings.max_hold);
+  }
+
+  static ClusterConfig make_slow_config() {
+    ClusterConfig config = make_config();
+    config.cpu_costs.table_entry = 25us;
+    return config;
+  }
+
+  void end_unrecorded_connection() {
+    for (const Packet& packet : {kSyn, kDelete}) {
+      const auto descriptor = std::get<Ipv4Descriptor>(Clients::make_descriptor(flow_, packet));
+      simulation_.clients.submit_unrecorded_packet(
+          Ipv4PacketSteps(descriptor), kFirstIngress,
+          [](Verdict verdict) { EXPECT_EQ(get_action(verdict), Action::kAccept); });
+    }
+    simulation_.wait_for_results();
+  }
+};
+
+TEST_F(LongFlowLogTest, backfill_decides_packets_between_the_parts_of_a_log) {
+  commit_step(StepKind::kAddReplica, c_);
+  while (!has_complete_copy(c_)) {
+    const Operation& lookup = flow_.operations[submit_packet(kLookup)];
+    simulation_.wait_for_results();
+    ASSERT_LE(lookup.end_time - lookup.start_time, 10ms);
+    ASSERT_LE(environment_.get_time() - flow_.operations[0].start_time, 5s);
+  }
+  commit_step(StepKind::kMarkComplete, c_);
+  commit_step(StepKind::kTransfer, c_);
+  start_exporter();
+  EXPECT_EQ(count_exported_records(), kRecordCount);
+}
+
+TEST_F(LongFlowLogTest, backfill_has_the_records_that_are_added_between_its_parts) {
+  crash_and_repair(b_, c_);
+  ASSERT_FALSE(has_complete_copy(c_));
+  end_unrecorded_connection();
+  ASSERT_TRUE(environment_.run_until([&] { return has_complete_copy(c_); }, 5s));
+  crash_and_repair(a_, d_);
+  start_exporter();
+  environment_.run_for(1s);
+  EXPECT_EQ(count_exported_records(), kRecordCount + 1);
+}
+
+TEST_F(LongFlowLogTest, merge_brings_every_part_once) {
+  cut_data(b_, c_);
+  commit_repair(a_, c_);
+  crash_and_repair(b_, d_);
+  start_exporter();
+  environment_.run_for(1s);
+  EXPECT_EQ(count_exported_records(), kRecordCount);
+}
 
 TEST_F(FlowLogTest, lost_records_are_counted_exactly_across_a_failover) {
   commit_entry([&](EntryBuilder& builder) {
