@@ -35,6 +35,9 @@ The checker allows the longest sum along one chain of items that ends at an owne
 | A re-sent packet | Its whole duration; after a timeout, until a later packet is decided | The transit of its write, if it made one |
 | A write of the sweep | None | Its transit, if its receiver became the owner |
 
+The first form of the monitor was too strict, as seed 640082075 showed. A merged entry waited for 410 ms in the stream to a paused card, whose link was full, and was in no attempt to send. Its next hop was also acknowledged before it.
+An item that follows a failed attempt now counts from that attempt, and a chain is ordered by its start times.
+
 The other bound is unchanged: the timer of the present owner runs at least from the end of the last handoff.
 
 `moved_record_expires_late_by_the_transit_of_its_idle_age` has this schedule. It failed in the earlier checker, and also asserts that the record is gone 20 ms after the transit time.

@@ -79,7 +79,7 @@ struct Flow {
   std::vector<Operation> operations = {};
   /// Indexes of the operations without a verdict.
   std::vector<std::uint32_t> pending_indexes = {};
-  /// In order of `end_time`.
+  /// In order of `start_time`.
   std::vector<Transit> transits = {};
 
   /// Returns a packet that reads the record without changing it.

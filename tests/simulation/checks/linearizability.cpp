@@ -171,7 +171,7 @@ class Checker {
       }
       Duration total{};
       for (const auto& [earlier, earlier_total] : path_totals) {
-        if (earlier->receiver == transit.sender && earlier->start_time <= transit.start_time) {
+        if (earlier->receiver == transit.sender) {
           total = std::max(total, earlier_total);
         }
       }

@@ -1,5 +1,7 @@
 #include "simulation/checks/transit_monitor.h"
 
+#include <algorithm>
+
 #include "base/check.h"
 
 namespace flowring::simulation {
@@ -18,22 +20,37 @@ std::size_t get_item_size(const ItemHeader& item) {
 }  // namespace
 
 void TransitMonitor::observe_attempt(NodeId sender, NodeId receiver,
-                                     std::initializer_list<ByteSpan> parts, TimePoint now) {
+                                     std::initializer_list<ByteSpan> parts, bool is_sent,
+                                     TimePoint now) {
   const auto* header = ByteReader(*parts.begin()).read_value<StreamHeader>();
-  if (flows_.empty() || header == nullptr || header->header.type != MessageType::kStreamData) {
+  const bool has_items = header != nullptr && header->header.type == MessageType::kStreamData;
+  if (flows_.empty() || (is_sent && !has_items)) {
     return;
   }
+  StreamState& stream = streams_[{sender, receiver}];
+  if (stream.unblocked_at && *stream.unblocked_at < now) {
+    stream.blocked_since.reset();
+  }
+  stream.unblocked_at = is_sent ? std::optional(now) : std::nullopt;
+  if (!is_sent && !stream.blocked_since) {
+    stream.blocked_since = now;
+  }
+  if (!has_items) {
+    return;
+  }
+
   // A card acknowledges an item in the duty cycle in which it applies it.
   auto& received = streams_[{receiver, sender}].unacknowledged_entries;
   while (!received.empty() && received.front().write_number <= header->acknowledged_write_number) {
     const SentEntry& entry = received.front();
-    entry.flow->transits.push_back({receiver, sender, entry.send_time, now});
+    std::vector<Transit>& transits = entry.flow->transits;
+    transits.insert(std::ranges::upper_bound(transits, entry.send_time, {}, &Transit::start_time),
+                    {receiver, sender, entry.send_time, now});
     received.pop_front();
   }
 
   FLOWRING_CHECK(parts.size() == 2);
   const ByteSpan items = parts.begin()[1];
-  StreamState& stream = streams_[{sender, receiver}];
   std::uint64_t& offset = stream.observed_byte_count;
   offset = std::max(offset, header->byte_offset);
   while (offset < header->byte_offset + items.size()) {
@@ -43,7 +60,8 @@ void TransitMonitor::observe_attempt(NodeId sender, NodeId receiver,
     const auto found =
         item.is_entry() ? flows_.find(reader.read_value<EntryItem>()->id.words) : flows_.end();
     if (found != flows_.end()) {
-      stream.unacknowledged_entries.push_back({found->second, header->last_write_number, now});
+      stream.unacknowledged_entries.push_back(
+          {found->second, header->last_write_number, stream.blocked_since.value_or(now)});
     }
   }
 }

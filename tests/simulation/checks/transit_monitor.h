@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <map>
+#include <optional>
 
 #include "base/bytes.h"
 #include "packet/flow_key.h"
@@ -16,9 +17,9 @@ class TransitMonitor {
  public:
   /// `flow` must outlive the monitor.
   void add_flow(const FlowId& id, Flow& flow) { flows_[id.words] = &flow; }
-  /// Call for each attempt to send a message, also if its link has no room.
+  /// Call for each attempt to send a message on Channel::kData.
   void observe_attempt(NodeId sender, NodeId receiver, std::initializer_list<ByteSpan> parts,
-                       TimePoint now);
+                       bool is_sent, TimePoint now);
 
  private:
   struct SentEntry {
@@ -30,6 +31,10 @@ class TransitMonitor {
 
   struct StreamState {
     std::uint64_t observed_byte_count = 0;
+    /// From a failed attempt until the stream has had room again. Meanwhile an item can wait behind
+    /// a fence or a full message, and be in no attempt.
+    std::optional<TimePoint> blocked_since;
+    std::optional<TimePoint> unblocked_at;
     std::deque<SentEntry> unacknowledged_entries;
   };
 

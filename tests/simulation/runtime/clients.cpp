@@ -62,8 +62,8 @@ Clients::Clients(Cluster& cluster)
                                     environment_.get_time());
   };
   cluster.network.observe_attempt = [this](NodeId sender, NodeId receiver,
-                                           std::initializer_list<ByteSpan> parts) {
-    transit_monitor_.observe_attempt(sender, receiver, parts, environment_.get_time());
+                                           std::initializer_list<ByteSpan> parts, bool is_sent) {
+    transit_monitor_.observe_attempt(sender, receiver, parts, is_sent, environment_.get_time());
   };
 }
 

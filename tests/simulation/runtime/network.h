@@ -97,9 +97,9 @@ class Network {
   /// Sees each message when it is queued.
   std::function<void(const Process& sender, const Process& receiver, ByteSpan)> observe_message =
       [](const Process&, const Process&, ByteSpan) {};
-  /// Sees each call of MessageSink::send_message(), also one that fails.
-  std::function<void(NodeId sender, NodeId receiver, std::initializer_list<ByteSpan>)>
-      observe_attempt = [](NodeId, NodeId, std::initializer_list<ByteSpan>) {};
+  /// Sees each call of MessageSink::send_message() for Channel::kData, and its result.
+  std::function<void(NodeId sender, NodeId receiver, std::initializer_list<ByteSpan>, bool is_sent)>
+      observe_attempt = [](NodeId, NodeId, std::initializer_list<ByteSpan>, bool) {};
 
  private:
   bool is_cut(const Process& sender, const Process& receiver, Channel channel) const;

@@ -127,7 +127,14 @@ void Process::discover_peer(const NodeAddress& peer_address) {
 }
 
 bool Process::send_message(NodeId peer, Channel channel, std::initializer_list<ByteSpan> parts) {
-  network_.observe_attempt(node_id, peer, parts);
+  const bool is_sent = queue_message(peer, channel, parts);
+  if (channel == Channel::kData) {
+    network_.observe_attempt(node_id, peer, parts, is_sent);
+  }
+  return is_sent;
+}
+
+bool Process::queue_message(NodeId peer, Channel channel, std::initializer_list<ByteSpan> parts) {
   auto found = links_.find(peer);
   if (found == links_.end()) {
     if (!addressed_peers_.contains(peer)) {

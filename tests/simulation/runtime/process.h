@@ -78,6 +78,7 @@ class Process : public MessageSink {
   Environment& environment_;
 
  private:
+  bool queue_message(NodeId peer, Channel channel, std::initializer_list<ByteSpan> parts);
   void request_cycle();
   void set_timer(TimePoint local_deadline);
   void arm_timer();
