@@ -85,6 +85,8 @@ class MemberAgent::Implementation {
     }
     session_.handle_message(sender, message, now);
     replicator_.handle_message(sender, message, now);
+    const bool is_chunk_unavailable =
+        message.has_chunk_data() && message.chunk_data().content().empty();
     chunk_replicator_.handle_message(sender, message, now);
     const proto::HeartbeatReply& reply = message.heartbeat_reply();
     if (reply.is_leader() || reply.is_member() || !reply.policy_sets().empty()) {
@@ -92,6 +94,18 @@ class MemberAgent::Implementation {
     }
     if (!agent_.is_joined()) {
       prepare_join(reply);
+      if (is_chunk_unavailable) {
+        refresh_pending_sets();
+      }
+    }
+  }
+
+  /// A load may have replaced the set of the missing chunk. Only a heartbeat reply says so.
+  void refresh_pending_sets() {
+    const auto& missing_ids = agent_.chunk_cache_.get_missing_ids();
+    if (!missing_ids.empty() &&
+        std::exchange(unavailable_chunk_id_, *missing_ids.begin()) != *missing_ids.begin()) {
+      session_.request_heartbeat();
     }
   }
 
@@ -151,6 +165,8 @@ class MemberAgent::Implementation {
   Listener& listener_;
   ControlChannel channel_;
   LogReplicator replicator_;
+  /// The last chunk for which refresh_pending_sets() has requested a heartbeat.
+  SetChunkId unavailable_chunk_id_{};
   ControllerSession session_;
   ChunkReplicator chunk_replicator_{agent_.config_.node_id, agent_.state_, agent_.chunk_cache_,
                                     channel_};

@@ -76,6 +76,19 @@ class LargeSetTest : public Scenario {
   }
 };
 
+TEST_F(LargeSetTest, joining_card_does_not_wait_for_the_chunks_of_a_replaced_set) {
+  cluster_.run_command(make_load(1));
+  Process& card = cluster_.add_member(MemberRole::kServiceCard);
+  const auto has_joined = [&] { return cluster_.get_state().find_member(card.node_id) != nullptr; };
+  environment_.run_for(3ms);
+  card.pause_process();
+  ASSERT_FALSE(has_joined());
+  const StoredSet small_set{StoredSet::Type::kIpv4Address, {make_set_chunk(std::string(8, '\0'))}};
+  cluster_.run_command(LoadPolicyCommand{make_policy_text(0), {small_set}});
+  card.resume_process();
+  EXPECT_TRUE(environment_.run_until(has_joined, 10ms));
+}
+
 TEST_F(LargeSetTest, failover_does_not_wait_for_a_load) {
   cluster_.store.max_latency = 5ms;
   cluster_.submit_command(make_load(1));
