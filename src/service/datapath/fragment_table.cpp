@@ -216,13 +216,15 @@ void FragmentTable::redirect_datagrams(PartitionRange range, const ClusterState&
 TimePoint FragmentTable::process_timeouts(TimePoint now) {
   // About 20 us, like a step of background work.
   constexpr int kStepSize = 128;
+  // On a contended CPU each step waits for a time slice, and many would outlast `max_hold`.
+  const Duration max_delay = settings_.max_hold / 64;
   TimePoint next_time = TimePoint::max();
   for (const auto& [queue, timeout] : {std::pair(&incomplete_, get_orphan_timeout(settings_)),
                                        std::pair(&complete_, settings_.max_hold)}) {
     for (int count = 0; !queue->positions.empty(); ++count) {
       const auto [start_time, position] = *queue->positions.begin();
       const TimePoint expiry_time = start_time + timeout;
-      if (now < expiry_time || count == kStepSize) {
+      if (now < expiry_time || (count >= kStepSize && now - expiry_time < max_delay)) {
         next_time = std::min(next_time, std::max(expiry_time, now));
         break;
       }

@@ -76,7 +76,8 @@ class FragmentTable {
   /// partition's term (rule 12).
   void redirect_datagrams(PartitionRange range, const ClusterState& state);
 
-  /// Ends a bounded number of expired datagrams. Returns the latest time for the next call.
+  /// Ends a bounded number of expired datagrams, and all that are long overdue. Returns the latest
+  /// time for the next call.
   TimePoint process_timeouts(TimePoint now);
 
   std::size_t get_fragment_count() const {

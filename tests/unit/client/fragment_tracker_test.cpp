@@ -364,6 +364,17 @@ TYPED_TEST(FragmentTrackerTest, only_the_completing_fragment_names_its_datagram)
   EXPECT_THAT(tracker.get_completed_packet_ids(), IsEmpty());
 }
 
+TYPED_TEST(FragmentTrackerTest, only_a_late_call_ends_all_expired_orphans_at_once) {
+  FragmentTable& table = this->cluster_.table;
+  this->submit_orphans(2000, 0);
+  this->advance_time(10ms);
+  const TimePoint expiry_time = table.process_timeouts(TimePoint::min());
+  table.process_timeouts(expiry_time + 10ms);
+  EXPECT_GT(table.get_fragment_count(), 1000);
+  table.process_timeouts(expiry_time + 30ms);
+  EXPECT_EQ(table.get_fragment_count(), 0);
+}
+
 TYPED_TEST(FragmentTrackerTest, orphans_are_limited_at_the_owner_and_keep_out_no_datagram) {
   constexpr std::size_t kLimit = FragmentTable::kMaxFragmentCount;
   this->submit_orphans(kLimit, 2);
