@@ -54,13 +54,21 @@ class DomainScenario : public LoadedScenario {
     return get_domain(loaded_->cluster.get_process(loaded_->cluster.get_state().get_leader()));
   }
 
-  void make_witness_lead() {
+  void make_witness_lead() { select_leader(kFirstControllerId + 2); }
+
+  /// Restarts the other two controllers.
+  void select_leader(CardId leader_id) {
     Cluster& cluster = loaded_->cluster;
-    for (const CardId id : {kFirstControllerId, kFirstControllerId + 1}) {
+    std::vector<CardId> other_ids{kFirstControllerId, kFirstControllerId + 1,
+                                  kFirstControllerId + 2};
+    std::erase(other_ids, leader_id);
+    for (const CardId id : other_ids) {
       cluster.get_member(id).crash_process(true);
     }
-    ASSERT_TRUE(environment_.run_until([&] { return get_leader_domain().empty(); }, 5s));
-    for (const CardId id : {kFirstControllerId, kFirstControllerId + 1}) {
+    ASSERT_TRUE(environment_.run_until(
+        [&] { return cluster.get_state().get_leader() == cluster.get_member(leader_id).node_id; },
+        5s));
+    for (const CardId id : other_ids) {
       cluster.start_member(id);
     }
     environment_.run_for(1s);
@@ -124,6 +132,18 @@ TEST_F(LargeDomainTest, leader_that_cannot_send_suspects_no_card_of_a_domain_wit
     check_suspected_host(host);
     EXPECT_EQ(take_report().failed_saved_packet_count, 0);
   }
+}
+
+TEST_F(LargeDomainTest, minority_elects_a_leader_after_the_power_loss_of_the_larger_site) {
+  Cluster& cluster = start_cluster(kUnequalSites);
+  select_leader(kFirstControllerId);
+  const std::string domain = get_leader_domain();
+  ASSERT_EQ(std::ranges::count_if(cluster.list_live_members(MemberRole::kServiceCard),
+                                  [&](const Process* card) { return get_domain(*card) == domain; }),
+            5);
+  crash_domain(domain);
+  environment_.run_for(4s);
+  check_survivors(domain);
 }
 
 class DomainFailureTest : public DomainScenario, public testing::WithParamInterface<Layout> {

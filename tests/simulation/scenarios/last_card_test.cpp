@@ -133,6 +133,17 @@ TEST_F(LastCardTest, connection_stays_saved_through_a_merge) {
   EXPECT_EQ(decide_packet(kData), kAcceptEstablished);
 }
 
+TEST_F(LastCardTest, merge_does_not_save_a_change_that_one_card_had) {
+  open_connection();
+  cut_data(a_, b_);
+  ASSERT_EQ(decide_packet(kFin), kTimeout);
+  cut_data(b_, c_);  // C merges only the copy of A.
+  commit_repair(a_, c_);
+  commit_repair(b_, nullptr);
+  ASSERT_TRUE(environment_.run_until([&] { return has_complete_copy(c_); }, 100ms));
+  EXPECT_EQ(decide_packet(kLookup), kRefused);
+}
+
 TEST_F(LastCardTest, close_that_was_in_flight_is_neither_confirmed_nor_read) {
   open_connection();
   cut_data(a_, b_);
