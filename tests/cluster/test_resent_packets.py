@@ -4,7 +4,7 @@ import os
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
-from itertools import chain, cycle
+from itertools import chain, cycle, islice
 from random import Random
 
 import pytest
@@ -12,11 +12,12 @@ import pytest
 from fault_scenario import SETTINGS
 from random_flows import generate_lossy_tcp, generate_sctp_chunks, generate_tcp_flags
 from replay_client import replay_packets
-from synthetic_packets import ACK, RST, SYN
+from synthetic_packets import ACK, RST, SYN, TCP
 from test_conformance import disable_expiry, generate_flows
 from test_devices import ESTABLISHED_RULE, load_rules
 
 REPLAY_COUNT = 8
+TIMEOUT = "timeout unavailable"
 
 
 def signal_cards(cards, signal_number):
@@ -45,6 +46,41 @@ def generate_cancelled_download(random, directions):
     yield client.build_tcp(SYN, number + 10**6, 0)
 
 
+def parse_segment(packet):
+    """Returns the source address, flags and acknowledgement number, or None if it is not TCP."""
+    source, protocol, header = ((packet[8:24], packet[6], packet[40:]) if packet[0] >> 4 == 6
+                                else (packet[12:16], packet[9], packet[20:]))
+    return (source, header[13], header[8:12]) if protocol == TCP else None
+
+
+def repeats_number_that_a_reset_found(flow, index):
+    """Such a segment's second attempt times out if the peer's RST came only milliseconds before its
+    first, which then may have supplied that number (rule 18)."""
+    *earlier_segments, segment = map(parse_segment, flow[:index + 1])
+    if segment is None or segment[1] & (SYN | RST | ACK) != ACK:
+        return False
+    is_number_known = False
+    for source, flags, number in earlier_segments:
+        if is_number_known and source != segment[0] and flags & RST:
+            return True
+        is_number_known |= (source, number) == (segment[0], segment[2])
+    return False
+
+
+def find_differences(flows, expected_verdicts, verdicts):
+    """A flow's comparison ends at its first difference, since a timeout has an unknown effect."""
+    differences = []
+    pairs = enumerate(zip(expected_verdicts, verdicts, strict=True))
+    for flow in flows:
+        for index, (packet_index, pair) in enumerate(list(islice(pairs, len(flow)))):
+            if pair[0] != pair[1]:
+                if pair[1] != TIMEOUT or not repeats_number_that_a_reset_found(flow, index):
+                    differences.append((packet_index, pair))
+                break
+    assert next(pairs, None) is None
+    return differences
+
+
 @pytest.mark.parametrize("generators", [
     pytest.param([generate_tcp_flags, generate_lossy_tcp] * 1500, id="tcp"),
     pytest.param([generate_cancelled_download, generate_sctp_chunks] * 1500, id="resets_and_sctp"),
@@ -55,7 +91,7 @@ def test_capture_keeps_its_verdicts_while_interface_cards_pause(start_cluster, g
                             *(f"{name}={value}" for name, value in settings.items()))
     load_rules(cluster, ESTABLISHED_RULE, "ct state new accept")
     disable_expiry(cluster)
-    flows = generate_flows(Random(3), generators)
+    flows = list(map(list, generate_flows(Random(3), generators)))
     packets = list(chain(*flows))
     expected_verdicts = replay_packets(cluster, packets)
     status = cluster.get_status()
@@ -67,5 +103,4 @@ def test_capture_keeps_its_verdicts_while_interface_cards_pause(start_cluster, g
             while not replay.done():
                 time.sleep(random.uniform(0.01, 0.05))
                 pause_with_unread_replies(next(interface_cards), status["service_cards"])
-            pairs = enumerate(zip(expected_verdicts, replay.result(), strict=True))
-            assert not [(index, pair) for index, pair in pairs if pair[0] != pair[1]], zone
+            assert not find_differences(flows, expected_verdicts, replay.result()), zone
