@@ -71,3 +71,4 @@ The default was left alone, so that the figures stay comparable. The profile is 
 | Twelve hosts that each saw all 32 CPUs | A wrong method: each chose a suspicion timeout of 35 ms, and healthy cards were suspected from the start |
 | 300,000 connections | No packet failed, and the growth had no suspicion. It took 22.5 s, with a worst delay of 1.0 s. Two copies were restored 3.1 s after the host's crash, which was also the worst delay. The suspicion timeout is 1 s |
 | 1 M connections, while the host withheld 49 s of CPU time | Stopped after 70 s, before the growth had ended, with 260 suspicions |
+| 1 M connections, at 072c806e on another guest | No packet failed, and no healthy card was suspected. The growth took 24.5 s, with a worst delay of 1.3 s; the crash took 3.1 s |

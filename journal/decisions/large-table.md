@@ -74,6 +74,7 @@ After an activation, each record's next packet revalidates it. That was consider
 |---|---|---|---|---|
 | 1.9 M ([earlier](policy-reload.md)) | 150 | 2 to 11 | | |
 | 3 M | 175 | 283 | Not run | |
+| 3.3 M, in the chassis | 105 | 2,536 | 24 | 8.2 |
 | 8 M | 135 | 248 | 10 | 5.6 |
 | 24 M | 105, 108 | 3,025, 3,786 | 21 | 14.6 |
 
@@ -98,7 +99,16 @@ With 1 G connections a partition has 15,000 records. A temporary build had 4,096
 
 The pause of 1,715 moves was 1.0 ms on average and 6.7 ms at most, so the bound of 50 ms needs no change of the design. Copies went through shared memory; a network adds their transmission.
 
+## The final code
+
+`bench/run.py T15 --rate 105M` ran once at 072c806e on a fourth guest, with up to 518 M records. It was valid, and no healthy card was suspected. A move's longest pause was 21.5 ms.
+
+| | Addition | Removal | Crash | Return | Policy load | Twice the expiry | Purge | Filtered listing | Whole listing |
+|---|---|---|---|---|---|---|---|---|---|
+| Duration, s | 16.6 | 9.8 | 2.5 | 10.8 | 14.8 | 10, fixed | 2.0 | 10.6 | 90 |
+| Worst delay, ms | 174 | 112 | 104 | 28 | 18 | 14 | 3 | 13 | 156 |
+
 ## What is left
 
-- With 24 M records on a card, an addition and a crash exceed the delays of T6 and T7. In five sampled intervals of run D, every older card kept at least 96% of its core. After a crash the busiest survivor spent 10 to 14% on storing backfills.
+- With 24 M records on a card, an addition, a removal and a crash exceed the delays of T6 and T7. In five sampled intervals of run D, every older card kept at least 96% of its core. After a crash the busiest survivor spent 10 to 14% on storing backfills.
 - Resizing was timed only as part of the opening: the tables reach their planned 72 GiB within 48 s on new memory, and within 10 s otherwise.
