@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <optional>
 #include <thread>
 
 #include "admin/http_error.h"
@@ -95,14 +96,18 @@ KeySyncResult synchronize_host_keys(const ClusterDirectory& directory, const Adm
 void follow_key_rotations(const std::stop_token& stop_token, const ClusterDirectory& directory,
                           const AdminClient& client) {
   std::string last_error;
+  std::optional<KeyRing> synchronized_ring;
   for (TimePoint sync_time; !stop_token.stop_requested();
        std::this_thread::sleep_for(kRotationSyncInterval)) {
     if (Clock::now() < sync_time) continue;
     sync_time = Clock::now() + kIdleSyncInterval;
     try {
-      // A controller stores a new key in its own directory, so its host need not ask for one.
-      if (is_rotating(directory) || !has_controller(directory)) {
-        synchronize_host_keys(directory, client);
+      const KeyRing ring = load_key_ring(directory.get_key_path());
+      synchronized_ring = synchronized_ring.value_or(ring);
+      // A controller stores a new key in its own directory, so its host need not ask for one. The
+      // operator copies the final key to a host that has missed a rotation.
+      if (ring != synchronized_ring || is_rotating(directory) || !has_controller(directory)) {
+        synchronized_ring = synchronize_host_keys(directory, client).ring;
       }
       if (is_rotating(directory)) sync_time = {};
       last_error.clear();
