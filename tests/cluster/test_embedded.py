@@ -78,6 +78,7 @@ def finish_paused_traffic(generator, history_path, pause_ns):
     report = json.loads(generator.communicate(timeout=COMMAND_TIMEOUT_S)[0])
     assert not list_nonzero_fields(report, "wrong_verdict_count", "lost_connection_count",
                                    "missing_verdict_count", "aborted")
+    assert report["packets_per_second"] > 0
     with history_path.open() as history_file:
         packets = list(chain(*parse_history(history_file).values()))
     assert len(packets) == report["sent_packet_count"]

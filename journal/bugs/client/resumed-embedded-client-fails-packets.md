@@ -12,4 +12,4 @@ The generator also fell behind its schedule, and no card was suspected. Whether 
 **A later failure of the same test** had one `refused` packet after a pause of 16 s, with round trips of 370 ms before it. A packet that is pending at the pause waits for longer than `max_hold_ms`, so it may fail
 (rules 6 and 18). With packets forced to be pending, 1 of 16 runs timed out one of them, and none failed another packet. The failed run kept no history, so this cause is inferred.
 The test assumed that no such packet fails. It now has two cases. With default settings, only a packet that was pending during the pause may fail. With a `max_hold_ms` above the pause, none may.
-The failure of a tenth of the backlog is not explained by this, and would still fail both cases.
+The failure of a tenth of the backlog is not explained by this, and would still fail the case `beyond_hold`.
