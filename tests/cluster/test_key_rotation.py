@@ -7,7 +7,6 @@ import shutil
 import signal
 import ssl
 import subprocess
-import time
 
 import pytest
 
@@ -31,10 +30,6 @@ def copy_client_files(host, client):
     client.directory.mkdir(exist_ok=True)
     for name in ("cluster.key", "client.toml"):
         shutil.copy(host.directory / name, client.directory)
-
-
-def list_etcd_pids(host):
-    return {pid for name, pid in host.get_pids().items() if name.startswith("etcd")}
 
 
 def get_etcd_health(member, authority_directory, certificate_directory):
@@ -87,8 +82,7 @@ def test_interrupted_rotation_ends_with_no_access_for_the_old_key(
     assert cluster.run("key", "token").stdout.strip() == new_token
 
 
-@pytest.mark.parametrize("fault", ["crash", "pause"])
-def test_hosts_with_relays_rotate_and_a_down_host_rejoins(namespace_prefix, create_cluster, fault):
+def test_hosts_with_relays_rotate_and_a_down_host_rejoins(namespace_prefix, create_cluster):
     hosts = [create_cluster(namespace_prefix) for _ in range(4)]
     for index in (3, 4):
         subprocess.run([*map(str, namespace_prefix), "ip", "address", "add", f"192.0.2.{index}",
@@ -105,9 +99,9 @@ def test_hosts_with_relays_rotate_and_a_down_host_rejoins(namespace_prefix, crea
         assert launcher.wait(timeout=120) == 0, launcher.stderr.read()
     hosts[3].run(*list_join_arguments(3))
     hosts[0].wait_until_balanced()
-    failed_pids = hosts[2].get_pids().values()
-    for signal_number in (signal.SIGSTOP, signal.SIGKILL) if fault == "crash" else [signal.SIGSTOP]:
-        for pid in failed_pids:
+    crashed_pids = hosts[2].get_pids().values()
+    for signal_number in (signal.SIGSTOP, signal.SIGKILL):
+        for pid in crashed_pids:
             os.kill(pid, signal_number)
     wait_until(lambda: not any(member["reachable"] for member in hosts[0].get_members()
                                if member["host"] == "host3"))
@@ -116,18 +110,9 @@ def test_hosts_with_relays_rotate_and_a_down_host_rejoins(namespace_prefix, crea
     output = hosts[3].run("key", "rotate", "--encrypt-links").stdout
     assert "its links are encrypted" in output
     assert [line.split()[1] for line in output.splitlines() if " is down" in line] == ["host3"]
-    if fault == "crash":
-        assert "does not match the cluster key" in hosts[2].run_failing("status")
-        shutil.copy(hosts[3].directory / "cluster.key", hosts[2].directory)
-        hosts[2].run("restart", "--crashed")
-    else:
-        for pid in failed_pids:
-            os.kill(pid, signal.SIGCONT)
-        time.sleep(2)  # The requests that were queued during the pause would rewrite the TLS files.
-        etcd_pids = list_etcd_pids(hosts[2])
-        shutil.copy(hosts[3].directory / "cluster.key", hosts[2].directory)
-        # Its etcd member trusts the old authority until it restarts.
-        wait_until(lambda: list_etcd_pids(hosts[2]) - etcd_pids)
+    assert "does not match the cluster key" in hosts[2].run_failing("status")
+    shutil.copy(hosts[3].directory / "cluster.key", hosts[2].directory)
+    hosts[2].run("restart", "--crashed")
     hosts[0].wait_until_balanced()
 
     # With every host up, and back to the default.
@@ -135,6 +120,18 @@ def test_hosts_with_relays_rotate_and_a_down_host_rejoins(namespace_prefix, crea
     assert output == "the cluster accepts only key generation 2, and its links are not encrypted\n"
     assert len({(host.directory / "cluster.key").read_text() for host in hosts}) == 1
     stop_traffic(generator)
+
+
+def test_running_host_rewrites_its_authority_for_a_copied_key(create_cluster):
+    host, rotated_host = create_cluster(), create_cluster()
+    host.run_up(is_supervised=True)
+    rotated_host.run("init", "--key-file", host.directory / "cluster.key")
+    rotated_host.run_up("--key-file", host.directory / "cluster.key")
+    rotated_host.run("key", "rotate")
+    authority_path = host.directory / "tls/ca.pem"
+    old_authority = authority_path.read_text()
+    shutil.copy(rotated_host.directory / "cluster.key", host.directory)
+    wait_until(lambda: authority_path.read_text() != old_authority)
 
 
 def test_rotation_waits_for_an_unsupervised_host_and_a_remote_client(start_cluster, create_cluster):

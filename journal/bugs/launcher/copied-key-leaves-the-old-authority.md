@@ -8,4 +8,4 @@
 
 **Fix.** It also synchronizes whenever the key file differs from the one that it last synchronized.
 
-**Test.** `test_hosts_with_relays_rotate_and_a_down_host_rejoins[pause]`. Its first version passed without the fix: it copied the key right after the pause, and requests that had been queued then rewrote the files.
+**Test.** `test_running_host_rewrites_its_authority_for_a_copied_key`. A test that paused one of four hosts passed without the fix, probably because requests that were queued during the pause rewrote the files. The independent script, with a cut, passes with the fix.
