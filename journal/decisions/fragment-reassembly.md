@@ -70,7 +70,7 @@ Instructions under callgrind, before and after this change alone. The machine wa
 | `service_card_benchmark --connections 20000 --packet-rate 1000000 --duration 1 --partitions 256`, whole run | 1,322 M | 1,314 M |
 | The client's tracker, for a datagram of two adjacent fragments | 4,580 | 2,350 |
 
-A spread datagram of n fragments takes n + 2 requests and n replicated results. A slow one at a single client takes n + 1 requests and no write.
+A spread datagram of n fragments takes n + 2 requests and n + 1 replicated results. A slow one at a single client takes n + 1 requests and no write.
 
 ## Wrong guesses
 
@@ -100,7 +100,7 @@ headers are reassembled: payloads stay in the client.
 
 A datagram that is complete at one client takes the position of its last fragment to arrive. For example, after
 *first fragment, packet A, second fragment, packet B* of one connection, the order is A, the datagram, B. A datagram that is spread
-over clients is reassembled on a service card. That takes 2 ms and two more round trips, and
+over clients is reassembled on a service card. That takes 2 ms, two more round trips and two replications, and
 later packets can overtake it.
 
 Fragments on different device paths belong to one datagram if their input devices have the same group, and no
@@ -133,7 +133,7 @@ A client decides a datagram that is complete in its own input. If one is incompl
 **datagram's owner**: the owner of a hash of its zone, input group, addresses, protocol and identifier.
 
 1. The client sends each fragment's extent and share of the checksum. The owner holds these requests.
-2. Once the datagram is complete, the owner answers the first fragment's request, and says whether the checksum is right.
+2. Once the datagram is complete, the owner logs that. When the replica has the entry, it answers the first fragment's request, and says whether the checksum is right.
 3. That client decides the datagram like any packet, and sends the first fragment's request again, with the verdict.
 4. The owner logs one result for each fragment (rule 18), forgets the datagram, and answers all requests once the replica has the last result.
 

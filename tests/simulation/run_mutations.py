@@ -385,6 +385,8 @@ MUTATIONS = {
         "if (false) {"),
     "fragment_lost_result": Edit(
         "service/datapath/request_executor_fragments.cpp", "? kResentAfterResult :", "? kResent :"),
+    "fragment_completion": Edit(
+        "service/datapath/fragment_table.cpp", "listener_.log_datagram_completion(key, now);", ""),
     "fragment_output_commit": Edit(
         "service/datapath/request_executor_fragments.cpp", "if (reply >= kDeferredReply ||",
         "if (true ||"),

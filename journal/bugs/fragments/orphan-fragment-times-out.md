@@ -22,3 +22,22 @@ An evicted one still gets `timeout`, since a refusal promises that the datagram 
 The first version dropped the last fragment of an accepted datagram after a declared loss, which left no gap in the result log. 5,000 seeds missed that, and `fragment_is_no_orphan_after_a_declared_loss` shows it.
 Adding a gap, as a merge does, timed out ordinary packets that had been decided before, and all four cases of `test_double_crash_loses_only_the_declared_partitions` failed.
 Each card now notes when `lost_partition_count` last changed, and only fragments consult that time.
+
+## The fix dropped a fragment of a decided datagram
+
+A review found that the premise was too weak. A datagram changes its record when the first fragment's client decides it, which is before any result is logged.
+If that client paused before `kPublish`, and the partition moved or failed over, the other client's re-sent fragment got `drop` as an orphan. It had got `timeout` before.
+`fragment_is_no_orphan_after_a_move` and `fragment_is_no_orphan_after_a_failover` reproduce this. The seeds' checker accepts any `drop` after the orphan timeout, so only these scenarios detect it.
+
+**Fix.** The owner logs a result without a request when a datagram completes, and asks for the decision once the replica has it. So the log shows every datagram that may have been decided.
+
+| Option | Outcome |
+|---|---|
+| `drop` only at a card that has been the owner since the first attempt | No write, but a true orphan gets `timeout` after a failover, against `orphan_is_dropped_after_a_failover_of_its_owner`. Not built |
+| **Log the completion** | Keeps both promises. Its removal is the mutation `fragment_completion` |
+
+**Cost.** One more replicated write and one more round trip to the replica for each datagram that completes at its owner. Other packets run no new code.
+In the simulator, 200 datagrams of a saved connection took a mean of 3.93 ms from their last submission to both verdicts, against 3.74 ms without the write. Real processes were not timed.
+
+**A wrong guess.** The review also expected `drop` for the paused client's first fragment. The owner does give its late `kPublish` that reply, and counts an orphan.
+But the client turns the reply into `timeout` if the datagram was accepted, and otherwise keeps the datagram's verdict. Both scenarios showed `timeout` there before the fix.

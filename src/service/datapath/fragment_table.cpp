@@ -143,6 +143,7 @@ void FragmentTable::advance_datagram(Position position, TimePoint now) {
   });
   if (first.request.type == FragmentRequest::Type::kAdd) {
     if (!std::exchange(first.is_answered, true)) {
+      listener_.log_datagram_completion(key, now);
       listener_.send_fragment_reply(
           key, first.origin,
           datagram.set.is_corrupt() ? kCorruptDatagramReply : kIntactDatagramReply);
@@ -189,7 +190,7 @@ std::size_t FragmentTable::abandon_datagram(Position position, Verdict verdict) 
   std::size_t count = 0;
   for (const Fragment& fragment : take_fragments(position)) {
     // Rule 14: an earlier attempt may have completed its datagram. That rules out a refusal, and a
-    // drop only if another fragment may have passed.
+    // drop only if that datagram may have been decided.
     const bool may_have_acted =
         is_complete || (is_orphan ? fragment.attempt == Attempt::kResentAfterResult
                                   : fragment.attempt != Attempt::kFirst);

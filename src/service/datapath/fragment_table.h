@@ -37,9 +37,9 @@ class FragmentTable {
 
   enum class Attempt : std::uint8_t {
     kFirst,
-    /// No fragment with its key has had a result since its first attempt.
+    /// No datagram with its key has been decided since its first attempt.
     kResent,
-    /// An earlier attempt may have completed a datagram whose other fragments were accepted.
+    /// An earlier attempt may have completed a datagram that was then decided.
     kResentAfterResult,
   };
 
@@ -47,6 +47,9 @@ class FragmentTable {
    public:
     virtual void send_fragment_reply(const Key& key, const RequestOrigin& origin,
                                      Verdict reply) = 0;
+    /// Logs a result for `key` that belongs to no request. Later replies wait until it is
+    /// replicated. It is called only from add_request(), with that request's `key`.
+    virtual void log_datagram_completion(const Key& key, TimePoint now) = 0;
     /// Logs the results of one datagram (rule 18), and sends them once all are replicated. It is
     /// called only from add_request(), with that request's `key`.
     virtual void commit_fragment_results(const Key& key, std::span<const Reply> replies,

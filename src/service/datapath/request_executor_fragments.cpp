@@ -59,6 +59,14 @@ void RequestExecutor::send_fragment_reply(const FragmentTable::Key& key,
   }
 }
 
+// The decision can change a record long before its verdict is published. This result tells a later
+// owner that the datagram's re-sent fragments are no orphans.
+void RequestExecutor::log_datagram_completion(const FragmentTable::Key& key, TimePoint now) {
+  // No request has this number, since those of an ingress start below 2^63.
+  const WriteResult result{UINT64_MAX, make_verdict(Action::kTimeout, Reason::kUnavailable)};
+  write_fragment_tombstone(store_.get_live_partition(key.partition), key.id, &result, now);
+}
+
 // No verdict leaves before the last result is replicated, because a fragment whose reply is lost is
 // sent again alone.
 void RequestExecutor::commit_fragment_results(const FragmentTable::Key& key,

@@ -129,6 +129,67 @@ TEST_F(LostFragmentResultTest, fragment_is_no_orphan_after_a_declared_loss) {
   EXPECT_EQ(verdicts_[1], kTimeout);
 }
 
+/// The datagram has created a record, and its first fragment's client pauses before kPublish.
+class UnpublishedVerdictTest : public FragmentScenarioTest {
+ protected:
+  void SetUp() override {
+    share_last_fragment();
+    submit_fragment(0, kFirstIngress);
+    ASSERT_TRUE(environment_.run_until([&] { return count_records(a_) == 1; }, 10ms));
+    first_client_.pause_process();
+    environment_.run_for(2ms);
+    ASSERT_THAT(verdicts_, Each(Eq(std::nullopt)));
+  }
+
+  /// The late kPublish finds no datagram, since the last fragment has expired by then.
+  void expect_timeouts() {
+    EXPECT_TRUE(environment_.run_until([&] { return verdicts_[1].has_value(); },
+                                       2 * cluster_.config.settings.max_hold));
+    first_client_.resume_process();
+    simulation_.wait_for_results();
+    EXPECT_THAT(verdicts_, Each(Optional(kTimeout)));
+  }
+
+  Process& first_client_ = simulation_.clients.get_process(0);
+};
+
+TEST_F(UnpublishedVerdictTest, fragment_is_no_orphan_after_a_move) {
+  commit_step(StepKind::kTransfer, b_);
+  expect_timeouts();
+}
+
+TEST_F(UnpublishedVerdictTest, fragment_is_no_orphan_after_a_failover) {
+  crash_and_repair(a_, c_);
+  expect_timeouts();
+}
+
+TEST_F(UnpublishedVerdictTest, datagram_passes_if_its_client_resumes_after_a_move) {
+  commit_step(StepKind::kTransfer, b_);
+  first_client_.resume_process();
+  simulation_.wait_for_results();
+  EXPECT_THAT(verdicts_, Each(Optional(kAcceptNew)));
+}
+
+TEST_F(UnpublishedVerdictTest, no_verdict_precedes_the_replica_s_copy_of_the_published_results) {
+  cut_data(a_, b_);
+  first_client_.resume_process();
+  environment_.run_for(5ms);
+  EXPECT_THAT(verdicts_, Each(Eq(std::nullopt)));
+  crash_and_repair(a_, c_);
+  simulation_.wait_for_results();
+  EXPECT_THAT(verdicts_, Each(Optional(kAcceptNew)));
+}
+
+TEST_F(FragmentScenarioTest, no_decision_precedes_the_replica_s_copy_of_the_completion) {
+  share_last_fragment();
+  const auto stream_cut = cut_data(a_, b_);
+  submit_first_fragment();
+  EXPECT_EQ(count_records(a_), 0);
+  network_.remove_cut(stream_cut);
+  simulation_.wait_for_results();
+  EXPECT_THAT(verdicts_, Each(Optional(kAcceptNew)));
+}
+
 TEST_F(FragmentScenarioTest, no_verdict_precedes_the_replica_s_copy_of_the_results) {
   descriptor_.kind = PacketKind::kInvalid;  // Its decision needs no write.
   share_last_fragment();

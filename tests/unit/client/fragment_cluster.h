@@ -148,6 +148,7 @@ class FragmentCluster final : private FragmentTable::Listener {
                                       make_verdict(Action::kTimeout, Reason::kUnavailable), now_);
     }
   }
+  void log_datagram_completion(const FragmentTable::Key& /*key*/, TimePoint /*now*/) override {}
   void commit_fragment_results(const FragmentTable::Key& key,
                                std::span<const FragmentTable::Reply> replies,
                                TimePoint /*now*/) override {
