@@ -42,7 +42,7 @@ These are the failures of three runs of the cluster tests, with 8 workers on 20 
 | `test_joined_host_serves_commands_and_drains` | 1 | At a load of about 130, round trips reached 1.2 s during `card add`, and 367 packets exceeded `max_hold_ms`. No card was suspected | Not fixed |
 | `test_each_domain_fails_and_returns[two_sites-cut_power]` | 1 | Healthy cards were suspected six times in 26 s, two of them together, and 4,768 packets timed out. Another cluster stalled at about that time | Not fixed |
 | `test_orphans_between_the_fragments_of_a_datagram_change_no_verdict` | 2, and 0 of 43 repetitions | 1,040 orphans got `timeout`: their drops were over 125 ms late. An owner ended 128 orphans in a duty cycle, and each cycle can wait for a time slice | Mitigated: one cycle ends all that are `max_hold_ms` / 64 late. Busy loops did not reproduce the failure, so the gain is unmeasured |
-| `test_capture_keeps_its_verdicts_while_interface_cards_pause[tcp]` | 1, and 5 of 40 repetitions, 4 of them on e891f12c | Since 3ac935db, [a re-sent segment times out](../bugs/connections/acknowledgement-verified-a-reset-and-was-dropped.md) if its number may have verified an RST. `replay` sends it within the milliseconds by which that time is uncertain. All nine such segments had that pattern | The test permits `timeout` for the 1,280 of 44,124 segments with that pattern, and then skips the rest of that flow. It is weaker than before. 24 repetitions pass |
+| `test_capture_keeps_its_verdicts_while_interface_cards_pause[tcp]` | 1, and 5 of 40 repetitions, 4 of them on e891f12c | Since 3ac935db, [a re-sent segment times out](../bugs/connections/acknowledgement-verified-a-reset-and-was-dropped.md) if its number may have verified an RST. `replay` sends it within the milliseconds by which that time is uncertain. All nine such segments had that pattern | The test permits `timeout` for the 498 of 44,124 segments that have that pattern and are expected to be dropped or follow a later SYN. The rest of the flow must equal the baseline or, after an expected `accept`, a fault-free replay without the segment. A first form permitted 1,280 and skipped the rest of the flow. All 104 repetitions pass, 25 of them with permitted timeouts (39 in all) |
 
 **`card add` on a busy machine.** With five busy loops for each CPU, the longest round trip was 20 to 130 ms without a move, and 250 to 430 ms with one.
 A card yields after 0.5 ms of work, which gives a busy loop a whole time slice, so a move's many cycles probably get less than the card's share.

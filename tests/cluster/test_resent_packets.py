@@ -4,14 +4,14 @@ import os
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
-from itertools import chain, cycle, islice
+from itertools import chain, count, cycle, islice
 from random import Random
 
 import pytest
 
 from fault_scenario import SETTINGS
 from random_flows import generate_lossy_tcp, generate_sctp_chunks, generate_tcp_flags
-from replay_client import replay_packets
+from replay_client import UNKNOWN, replay_packets
 from synthetic_packets import ACK, RST, SYN, TCP
 from test_conformance import disable_expiry, generate_flows
 from test_devices import ESTABLISHED_RULE, load_rules
@@ -53,32 +53,58 @@ def parse_segment(packet):
     return (source, header[13], header[8:12]) if protocol == TCP else None
 
 
-def repeats_number_that_a_reset_found(flow, index):
-    """Such a segment's second attempt times out if the peer's RST came only milliseconds before its
-    first, which then may have supplied that number (rule 18)."""
+def is_drop(verdict):
+    return verdict.startswith("drop ")
+
+
+def is_timeout_permitted(flow, expected_verdicts, index):
+    """Rule 18: a re-sent segment times out if its acknowledgement number may have verified the
+    peer's RST, and it would now be dropped or act on the tuple's next connection."""
     *earlier_segments, segment = map(parse_segment, flow[:index + 1])
     if segment is None or segment[1] & (SYN | RST | ACK) != ACK:
         return False
-    is_number_known = False
-    for source, flags, number in earlier_segments:
-        if is_number_known and source != segment[0] and flags & RST:
-            return True
-        is_number_known |= (source, number) == (segment[0], segment[2])
-    return False
+    is_number_known = follows_reset = follows_syn = False
+    for (source, flags, number), verdict in zip(earlier_segments, expected_verdicts):
+        follows_syn |= follows_reset and bool(flags & SYN)
+        if is_number_known and source != segment[0] and flags & RST and verdict != UNKNOWN:
+            follows_reset = True
+        is_number_known |= bool(flags & ACK) and (source, number) == (segment[0], segment[2])
+    return follows_reset and (is_drop(expected_verdicts[index]) or follows_syn)
 
 
-def find_differences(flows, expected_verdicts, verdicts):
-    """A flow's comparison ends at its first difference, since a timeout has an unknown effect."""
-    differences = []
-    pairs = enumerate(zip(expected_verdicts, verdicts, strict=True))
-    for flow in flows:
-        for index, (packet_index, pair) in enumerate(list(islice(pairs, len(flow)))):
-            if pair[0] != pair[1]:
-                if pair[1] != TIMEOUT or not repeats_number_that_a_reset_found(flow, index):
-                    differences.append((packet_index, pair))
-                break
-    assert next(pairs, None) is None
-    return differences
+def remove_item(items, index):
+    return items[:index] + items[index + 1:]
+
+
+def is_flow_correct(flow, expected_verdicts, verdicts, replay_flow, start_index=0):
+    """Compares the verdicts from `start_index`. `replay_flow` returns those without faults."""
+    for index in range(start_index, len(flow)):
+        if verdicts[index] == expected_verdicts[index]:
+            continue
+        if verdicts[index] != TIMEOUT or not is_timeout_permitted(flow, expected_verdicts, index):
+            return False
+        print(f"permitted timeout: index={index} expected_verdict={expected_verdicts[index]}")
+        if not is_drop(expected_verdicts[index]):
+            # The segment has had either its whole effect or none.
+            other_packets = remove_item(flow, index)
+            return (is_flow_correct(flow, expected_verdicts, verdicts, replay_flow, index + 1)
+                    or is_flow_correct(other_packets, replay_flow(other_packets),
+                                       remove_item(verdicts, index), replay_flow, index))
+    return True
+
+
+def split_by_flow(flows, verdicts):
+    assert len(verdicts) == sum(map(len, flows))
+    remaining_verdicts = iter(verdicts)
+    return [list(islice(remaining_verdicts, len(flow))) for flow in flows]
+
+
+def find_incorrect_flows(flows, expected_verdicts, verdicts, replay_flow):
+    """Returns the index, the expected verdicts and the verdicts of each."""
+    results = zip(flows, split_by_flow(flows, expected_verdicts), split_by_flow(flows, verdicts))
+    return [(flow_index, expected, actual)
+            for flow_index, (flow, expected, actual) in enumerate(results)
+            if not is_flow_correct(flow, expected, actual, replay_flow)]
 
 
 @pytest.mark.parametrize("generators", [
@@ -97,10 +123,16 @@ def test_capture_keeps_its_verdicts_while_interface_cards_pause(start_cluster, g
     status = cluster.get_status()
     interface_cards = cycle(status["interface_cards"])
     random = Random(1)
+    unused_zones = count(REPLAY_COUNT + 1)
+
+    def replay_flow(flow):
+        return replay_packets(cluster, flow, "--zone", next(unused_zones))
+
     with ThreadPoolExecutor() as executor:
         for zone in range(1, REPLAY_COUNT + 1):
             replay = executor.submit(replay_packets, cluster, packets, "--zone", zone)
             while not replay.done():
                 time.sleep(random.uniform(0.01, 0.05))
                 pause_with_unread_replies(next(interface_cards), status["service_cards"])
-            assert not find_differences(flows, expected_verdicts, replay.result()), zone
+            verdicts = replay.result()
+            assert not find_incorrect_flows(flows, expected_verdicts, verdicts, replay_flow), zone
