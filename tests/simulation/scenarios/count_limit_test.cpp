@@ -102,6 +102,20 @@ TEST_F(CountLimitTest, lower_timeout_invalidates_the_cached_count) {
   EXPECT_EQ(open_flows({.subscriber = 1}, 99, 10'000), 99);
 }
 
+// The subscriber is so far above its limit that the sweep's deletions need a whole pass to lift it.
+TEST_F(CountLimitTest, lower_timeout_lifts_the_limit_before_the_sweep_deletes_the_records) {
+  ClusterConfig config = make_config(4);
+  config.settings.max_hold = 400ms;
+  start_cluster(config, "");
+  EXPECT_EQ(open_flows({.subscriber = 1}, 1000, 10'000), 1000);
+  load_rules(make_rules("ct count over 10"));
+  environment_.run_for(1500ms);
+  EXPECT_EQ(open_flows({.subscriber = 1}, 5, 1000), 0);
+  cluster_->run_command(SetSettingsCommand{{{"tcp_half_open_timeout_ms", "1000"}}});
+  environment_.run_for(300ms);
+  EXPECT_EQ(open_flows({.subscriber = 1}, 5, 1000), 5);
+}
+
 TEST_F(CountLimitTest, slow_subscriber_gets_exactly_its_limit) {
   start_with_limit(make_config(4), 100);
   EXPECT_EQ(open_flows({.subscriber = 1}, 120, 20), 100);
