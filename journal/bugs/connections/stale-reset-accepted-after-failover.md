@@ -38,6 +38,16 @@ The checker allows the longest sum along one chain of items that ends at an owne
 The first form of the monitor was too strict, as seed 640082075 showed. A merged entry waited for 410 ms in the stream to a paused card, whose link was full, and was in no attempt to send. Its next hop was also acknowledged before it.
 An item that follows a failed attempt now counts from that attempt, and a chain is ordered by its start times.
 
+A review found that second form too lenient in three ways. With these corrections, both seeds above and 8,000 others in four modes pass.
+
+| Excess | Now |
+|---|---|
+| After a failed message, only a stream message ended the blocked period, however much later | Any sent message ends it |
+| An entry got blocked time from before it was enqueued | If a repeated message has grown, its new items and all later ones count from the last attempt without them |
+| Overlapping transits of a chain counted twice | The overlap counts once |
+
+An entry behind a fence or a full message is in no attempt, so it can still get time from before it was enqueued. The exact time would need a hook in the card's write path.
+
 The other bound is unchanged: the timer of the present owner runs at least from the end of the last handoff.
 
 `moved_record_expires_late_by_the_transit_of_its_idle_age` has this schedule. It failed in the earlier checker, and also asserts that the record is gone 20 ms after the transit time.

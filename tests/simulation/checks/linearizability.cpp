@@ -169,14 +169,16 @@ class Checker {
       if (transit.end_time <= begin || transit.start_time >= end) {
         continue;
       }
+      const TimePoint start_time = std::max(transit.start_time, begin);
       Duration total{};
       for (const auto& [earlier, earlier_total] : path_totals) {
         if (earlier->receiver == transit.sender) {
-          total = std::max(total, earlier_total);
+          // The entry is in one stream at a time, though an acknowledgement can be late.
+          const Duration overlap = std::min(earlier->end_time, end) - start_time;
+          total = std::max(total, earlier_total - std::max(overlap, Duration{}));
         }
       }
-      total +=
-          std::min(transit.end_time, end) - std::max(transit.start_time, begin) + kMaxAgeRounding;
+      total += std::min(transit.end_time, end) - start_time + kMaxAgeRounding;
       path_totals.emplace_back(&transit, total);
       const auto owner = context_.partition.owners.find(transit.receiver);
       if (owner != context_.partition.owners.end() &&

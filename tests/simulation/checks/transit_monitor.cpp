@@ -24,7 +24,7 @@ void TransitMonitor::observe_attempt(NodeId sender, NodeId receiver,
                                      TimePoint now) {
   const auto* header = ByteReader(*parts.begin()).read_value<StreamHeader>();
   const bool has_items = header != nullptr && header->header.type == MessageType::kStreamData;
-  if (flows_.empty() || (is_sent && !has_items)) {
+  if (flows_.empty()) {
     return;
   }
   StreamState& stream = streams_[{sender, receiver}];
@@ -52,8 +52,18 @@ void TransitMonitor::observe_attempt(NodeId sender, NodeId receiver,
   FLOWRING_CHECK(parts.size() == 2);
   const ByteSpan items = parts.begin()[1];
   std::uint64_t& offset = stream.observed_byte_count;
+  const std::uint64_t end_offset = header->byte_offset + items.size();
+  // An attempt has all items that its message holds so far, so a longer one has newer items.
+  if (header->byte_offset < offset && offset < end_offset) {
+    stream.min_enqueue_time = stream.last_attempt_time;
+  }
+  if (offset <= end_offset) {
+    stream.last_attempt_time = now;
+  }
+  const TimePoint start_time =
+      std::max(stream.blocked_since.value_or(now), stream.min_enqueue_time);
   offset = std::max(offset, header->byte_offset);
-  while (offset < header->byte_offset + items.size()) {
+  while (offset < end_offset) {
     ByteReader reader(items.subspan(offset - header->byte_offset));
     const ItemHeader& item = *ByteReader(reader).read_value<ItemHeader>();
     offset += get_item_size(item);
@@ -61,7 +71,7 @@ void TransitMonitor::observe_attempt(NodeId sender, NodeId receiver,
         item.is_entry() ? flows_.find(reader.read_value<EntryItem>()->id.words) : flows_.end();
     if (found != flows_.end()) {
       stream.unacknowledged_entries.push_back(
-          {found->second, header->last_write_number, stream.blocked_since.value_or(now)});
+          {found->second, header->last_write_number, start_time});
     }
   }
 }

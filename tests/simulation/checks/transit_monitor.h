@@ -35,6 +35,10 @@ class TransitMonitor {
     /// a fence or a full message, and be in no attempt.
     std::optional<TimePoint> blocked_since;
     std::optional<TimePoint> unblocked_at;
+    /// Of the last message that ended at `observed_byte_count`.
+    TimePoint last_attempt_time;
+    /// No item after `observed_byte_count` is older.
+    TimePoint min_enqueue_time;
     std::deque<SentEntry> unacknowledged_entries;
   };
 

@@ -119,6 +119,8 @@ TEST_F(LinearizabilityTest, move_prolongs_a_record_only_by_its_transit_to_the_ne
   EXPECT_FALSE(is_accepted());
   flow_.transits[0].receiver = flow_.transits[1].sender = 2;
   EXPECT_TRUE(is_accepted());
+  flow_.transits[1] = {2, 3, TimePoint(100ms), TimePoint(150ms)};  // An overlap counts once.
+  EXPECT_FALSE(is_accepted());
 }
 
 TEST_F(LinearizabilityTest, repair_does_not_prolong_a_record_that_the_sweep_has_found_idle) {
