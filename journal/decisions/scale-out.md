@@ -621,3 +621,41 @@ Eight hosts have shown that 64 cannot carry T11's rates on this network. They le
 2. A host's repair is spread over 63 survivors in place of 7, and a domain is an eighth of the cluster in place of a quarter. Does either end within 10 s, and does a saved packet fail?
 
 The memory of 16 hosts would hold them. But keepalives and their writes take about 50 MB/s for each 15.6 M connections, so 32 hosts would have no bandwidth left for a repair, and 64 is the smallest size. The run has eight domains, and `slow_delay_ms=1000`.
+
+## A billion connections on 64 hosts
+
+The build is 40c94161, with `--capacity 1920M`, `suspicion_timeout_ms=400` and `max_hold_ms=3600`. Plain UDP carried 165 MB/s on the median host, and 6 on the slowest. Each part ran once.
+**No verdict of 56 G was wrong and no connection was lost, but T11's rates and T12 are missed, and packets failed throughout. So none of these rates counts as a result.**
+
+| Measure | Result | Target |
+|---|---|---|
+| Connections | 999.7 M opened in 120 s; 1.05 G records in 320 GB. The final probe found all 997.9 M that had had no failed packet | 1 G |
+| Packets/s, with `--window 64k`, for 40 s after 70 s of warm-up | **153 M**, at 52 bytes each; 50 to 209 M in single seconds | 1 G |
+| New connections/s | **1.0 M** in that load, which asked for no more; 8.3 M while they only opened | 12 M |
+| Of 22.8 G packets: timeouts; saved packets refused; connections refused | **6.3 M; 1.3 M; 0.18 M**, together 0.034% | 0 |
+| The median host's p99; the echo's | 141 ms; 36 ms | |
+| Suspicions | Five cards, each for overdue links. Two copies were back after 10 to 22 s | |
+
+The median host sent 126 MB/s, 77% of plain UDP, with its two service cards 35% busy and its interface card 40%. So the limit is again the bandwidth. A host carried 68% of its rate in B, because a packet took 52 bytes in place of 38.
+
+The events ran on a new table of the same size, at 107 M packets/s. The counts are those of the 54 hosts that had no injected fault.
+
+| Time, s | Event | Timeouts | Refusals, mostly of saved packets | Two copies again, s |
+|---|---|---|---|---|
+| 0–82 | No injected fault. The load starts on idle connections, and three cards are suspected | 24.3 M | 3.8 M | 21 to 27 |
+| 82–140 | A card is added, and has its share after 45 s. Two others are suspected | 0.69 M | 0.33 M | 5 to 6 |
+| 140–170 | No injected fault. One card is suspected | 0.40 M | 0.13 M | 19 |
+| 170–219 | A host loses power. Failed over within about 1 s | 0.45 M | 0.05 M | **39** |
+| 219–265 | A domain of eight hosts, with a controller, loses power. Failed over within about 2 s | 4.2 M | 1.5 M | **34** |
+| 265–290 | A host is delayed by 100 ms for 12 s, and not failed over. Another card is suspected | 2.0 M | 0.43 M | 45 |
+| 290–320 | That host is capped at 200 Mbit/s for 12 s, and failed over only 2 s after the cap ended | 9.9 M | 8.6 M | 24 |
+
+- The intervals without a fault failed packets too, so the table does not isolate any event's cost. After the host's loss, the first 20 s had only 15,000 failures. Most of that row's came in the 10 s before the domain's loss.
+- A card of another domain was suspected in the second in which the domain failed, and rejoined after 2 s. The two faults together lost nothing.
+- **63 survivors repaired a host no faster than they repaired eight hosts.** 92% of its partitions had two copies within 10 s, and the last 2% took half of the time. So the slowest links set the duration, and not the volume.
+- In most episodes, every host's worst delay grew within seconds to `max_hold_ms`, while the echo's stayed under 220 ms. That fits a backlog in front of one slow card or one slow pair of hosts. It was not traced.
+- **`slow_delay_ms=1000` was probably a mistake.** It avoided the failovers that harmed eight hosts, but left such backlogs in place: the capped host stayed for 14 s, where 200 ms had removed a delayed one in 1.7 s. No value between was tried.
+- A card's longest pause of a move was 66 ms on the median card, and 2.7 s on the worst. In the first run the worst was 3.8 s. One machine has 7 ms. A partition's 16,000 idle ages cross one link while its packets wait, so the bound of 50 ms does not hold on this network.
+
+By extrapolation, a real network would remove the first limit: T11 needs about 3.7 Gbit/s per host, and a host's repair in 10 s under 4 MB/s more from each survivor. Hosts of their own would also remove the slow guests.
+It would not remove the cards' CPU time, which at these runs' cost per packet needs more than 8 cores per host. Neither was measured.
