@@ -1,8 +1,28 @@
-# Figures of development builds of 0.4.0
+# Figures of 0.4.0 and its development builds
 
 [performance.md](../../docs/performance.md) has the layouts and the current figures.
 
-## Against 0.2.0
+## The release against 0.2.0
+
+090328b2 and 0.2.0 (09ed483) ran alternately on an idle AMD EPYC guest with 32 cores, both under the `bench/run.py` of 090328b2. No verdict was wrong.
+A run with * refused or timed out packets, so it does not count: three of 0.2.0 and two of 090328b2. The ratio is that of the medians of the others.
+
+| `bench/run.py` | 0.2.0 | 090328b2 | Ratio | Target |
+|---|---|---|---|---|
+| `T14 --service-cards 21 --embedded 9 --warm-up 5 --duration 5`, M packets/s | 17,382 timeouts*, 173.1, 200.7 | 205.9, 202.5, 211.3 | 1.10 | 1.5: **missed** |
+| Its p99, ms | 2.3*, 3.6, 0.60 | 0.68, 0.83, 0.46 | | |
+| `T2 --warm-up 4 --duration 5` with 2 M new connections a second, M packets/s | 90.0, 86.3, 92.6 | 96.3, 101.3, 118.7 | 1.13 | 1.3: **missed** |
+| Its p99, ms | 2.9, 3.1, 2.9 | 2.8, 2.7, 2.7 | | |
+| `compare`: first packets, M/s | 19.03, 15.40*, 19.13 | 17.70*, 20.21, 19.17 | 1.03 | 1.6: **missed** |
+| `compare`: short TCP connections, M/s | 3.82*, 3.80, 3.46 | 2.95, 4.44, 4.59* | 1.02 | 1.6: **missed** |
+| `compare`: the frame API, M frames/s on one core | 24.1, 24.3, 22.0 | 49.9, 48.6, 53.3 | 2.07 | 2: met |
+| `T13 --only '^testpmd$' --duration 2`, M frames/s per bridge core | 4.04, 3.64, 4.18 | 4.29, 4.35, 4.20 | 1.06 | |
+| Its share of `testpmd` in the same run, % | 53, 37, 34 | 35, 48, 53 | | 80: **missed** |
+
+The host withheld 69 s of CPU time during the first round of 0.2.0, and 2 to 9 s during each other round. Two runs a side do not establish the ratios of first packets and TCP connections:
+other guests gave 0.93 (below) and [0.86 to 0.89](first-packet-branches.md) for first packets. The bridge's share varies with the rate of `testpmd`, which was 8 to 12 M frames/s.
+
+## Development builds against 0.2.0
 
 00c12bce and 0.2.0 (09ed483), the fastest earlier release, ran alternately on an otherwise idle AMD EPYC guest with 32 cores. No verdict was wrong.
 A run with * refused or timed out packets, so it does not count; the ratio is that of the medians of the others.
@@ -66,3 +86,14 @@ flooded servers a second. One run on an idle 32-vCPU EPYC guest, at 84 M packets
 | Spoofed, 10 M/s | 100% | 3.0 ms, 1.3 ms |
 | Spoofed, 10 M/s, a card killed | 99.8% | 104 ms, 1.0 ms |
 | Repeated, 10 M/s, its first 10 s | 86% | 18.6 ms, 0.9 ms |
+
+## Rows that the release's figures replaced
+
+| Measure | Command | Figure | Ratio | Target | Version |
+|---|---|---|---|---|---|
+| Peak packets/s, chassis, with 2 M new connections/s | `T2 --warm-up 4 --duration 5 --generate-arguments=--connection-rate=2M` | 118 M (116–143) | 1.09 | 1.3×: **missed** | df420dc4; ratio 00c12bce |
+| The same, embedded | `T14 --service-cards 21 --embedded 9 --warm-up 5 --duration 5` | 217 M (196–227) | 1.08 | 1.5×: **missed** | df420dc4; ratio 00c12bce |
+| First packets/s | `compare` | 19.4 M | 0.93 | 1.6×: **missed** | after e26a5139 |
+| Six-packet TCP connections/s | `compare` | 4.5 M (4.1–4.8) | 1.05 | 1.6×: **missed** | 00c12bce |
+| Frames/s through the client library, one core | `compare` | 53 M (52–56) | 2.1 | 2×: met | 00c12bce |
+| Frames/s per core of the DPDK bridge, on memif | `T13 --duration 2.5`, as root | 4.6 M (3.4–5.2), 55% of `testpmd` | | 80%: **missed** | a82bf4c |
