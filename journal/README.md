@@ -24,8 +24,10 @@ starts with `Open.` if the bug is not fixed, and with `Superseded by [title](pat
 - [Four stalls that were never explained](bugs/detector/unexplained-stalls.md): **open**
 - [No failover ended while the leader's large packets were lost](bugs/links/large-packets-of-the-leader-are-lost.md): **open**
 - [`card add` over a narrow path fails over healthy cards](bugs/placement/card-add-over-a-narrow-path.md): **open**
+- [A re-sent deletion timed out, although the checker saw no refusal](bugs/resends/deletion-times-out-without-a-visible-refusal.md): **open**
 - [A flood discards the results of pending packets](bugs/resends/flood-discards-write-results.md): **open**
 - [Three failures in the last checks](bugs/tools/last-checks-fail-three-cases.md): **open**
+- [Five of 113 mutations went undetected](bugs/tools/undetected-mutations.md): **open**
 
 ## Decisions
 
@@ -81,7 +83,7 @@ starts with `Open.` if the bug is not fixed, and with `Superseded by [title](pat
 - [Figures of version 0.1.0](decisions/figures-of-0.1.0.md)
 - [Earlier and invalid figures of 0.2.0](decisions/figures-of-0.2.0.md)
 - [Figures of 0.3.0](decisions/figures-of-0.3.0.md)
-- [Figures of development builds of 0.4.0](decisions/figures-of-0.4.0.md)
+- [Figures of 0.4.0 and its development builds](decisions/figures-of-0.4.0.md)
 - [First packets against 09ed483](decisions/first-packet-branches.md)
 - [The cost of a first packet](decisions/first-packets.md)
 - [Why a flood raises the p99](decisions/flood-latency.md)
@@ -319,6 +321,7 @@ starts with `Open.` if the bug is not fixed, and with `Superseded by [title](pat
 - [Root's commands broke another user's cluster](bugs/launcher/command-of-another-user.md)
 - [`card add` returned early, or printed another rebalance's figures](bugs/launcher/command-reports-another-rebalance.md)
 - [A controller needed a policy file that it no longer used](bugs/launcher/controller-needs-unused-policy-file.md)
+- [A copied key left a running host's etcd member with the old authority](bugs/launcher/copied-key-leaves-the-old-authority.md)
 - [`down` stopped in the middle of a move](bugs/launcher/down-abandons-the-move.md)
 - [Without a leader, `down` counted the copies of a dead host](bugs/launcher/down-counts-the-copies-of-a-dead-host.md)
 - [`init` found its port in use just after `down`](bugs/launcher/down-returns-before-a-waiting-up.md)
@@ -395,6 +398,7 @@ starts with `Open.` if the bug is not fixed, and with `Superseded by [title](pat
 - [Failovers in a row lost an end record](bugs/monitoring/flow-log-loses-an-end-record.md)
 - [A key file that its group could read was accepted](bugs/monitoring/group-can-read-key-file.md)
 - [`status` said healthy with most hosts down, or without a controller or etcd member](bugs/monitoring/healthy-without-redundancy.md)
+- [A long flow log stalled its card during a backfill](bugs/monitoring/long-flow-log-stalls-a-backfill.md)
 - [`policy_sets_lost` raised no alert](bugs/monitoring/lost-policy-sets-raise-no-alert.md)
 - [`same_host_partition_count` was 0 while one host had the only complete copies](bugs/monitoring/same-host-count-ignores-incomplete-copies.md)
 - [`policy show` and `settings show` printed nothing without the store](bugs/monitoring/show-fails-without-store.md)
@@ -425,6 +429,7 @@ starts with `Open.` if the bug is not fixed, and with `Superseded by [title](pat
 - [`ct zone` and six rarer constructs differed from nftables](bugs/policy/constructs-differ-from-nftables.md)
 - [A corrupt set chunk stayed in the store](bugs/policy/corrupt-set-chunk-is-not-restored.md)
 - [`policy add` failed on a policy that ends with a backslash](bugs/policy/final-backslash-breaks-policy-add.md)
+- [A joining card waited for the chunks of a replaced set](bugs/policy/joining-card-fetches-a-replaced-set.md)
 - [Two supported rules did not load once nft had listed them](bugs/policy/listed-ruleset-does-not-load.md)
 - [A policy of 2 KB took 23 s or 2.8 GB to parse](bugs/policy/nested-variables-exhaust-the-parser.md)
 - [A stream of `policy add`s starved a large `policy load`](bugs/policy/policy-adds-starve-a-load.md)
@@ -436,6 +441,7 @@ starts with `Open.` if the bug is not fixed, and with `Superseded by [title](pat
 
 ## Bugs: resends
 
+- [A re-sent deletion timed out, although the checker saw no refusal](bugs/resends/deletion-times-out-without-a-visible-refusal.md): **open**
 - [A dropped packet acted after a rollback](bugs/resends/dropped-packet-acts-after-a-rollback.md)
 - [A flood discards the results of pending packets](bugs/resends/flood-discards-write-results.md): **open**
 - [After a gap in the result log, two segments can swap their order](bugs/resends/gap-reorders-two-segments.md): *superseded* by [After a gap, a payload is accepted only if no order-dependent write has followed its first attempt](decisions/order-dependent-writes.md)
@@ -488,3 +494,4 @@ starts with `Open.` if the bug is not fixed, and with `Superseded by [title](pat
 - [`replay` overloaded cards that lack CPU time](bugs/tools/replay-overloads-slow-cards.md)
 - [`trace` predicted a record that the packet deletes](bugs/tools/trace-keeps-a-deleted-record.md)
 - [Twelve of 300,000 simulator seeds fail, none with a wrong verdict](bugs/tools/twelve-seeds-fail-without-a-wrong-verdict.md)
+- [Five of 113 mutations went undetected](bugs/tools/undetected-mutations.md): **open**
