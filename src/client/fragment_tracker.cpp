@@ -131,11 +131,10 @@ void FragmentTracker::share_fragment(Entry& entry, const FragmentHeader& header)
   submit_request(entry, header.extent.begin, {.header = header});
 }
 
-void FragmentTracker::publish_verdict(Entry& entry, RequestTag tag, Verdict verdict) {
-  submit_request(entry, tag,
-                 {.type = FragmentRequest::Type::kPublish,
-                  .header = entry.second.assembler.get_fragments().front(),
-                  .verdict = verdict});
+void FragmentTracker::publish_verdict(Entry& entry, FragmentRequest::Type type, Verdict verdict) {
+  submit_request(
+      entry, type == FragmentRequest::Type::kPublish ? kPublishTag : kNoTag,
+      {.type = type, .header = entry.second.assembler.get_fragments().front(), .verdict = verdict});
 }
 
 void FragmentTracker::submit_request(Entry& entry, std::uint32_t tag, FragmentRequest request) {
@@ -169,7 +168,7 @@ void FragmentTracker::handle_verdict(std::uint64_t request_id, Verdict verdict, 
     datagram.verdict = verdict;
     datagram.is_being_decided = datagram.state == Datagram::State::kLeftToOwner;
     if (datagram.is_being_decided) {
-      publish_verdict(entry, kPublishTag, verdict);
+      publish_verdict(entry, FragmentRequest::Type::kPublish, verdict);
     }
   } else if (tag == kPublishTag) {
     datagram.is_being_decided = false;
@@ -195,7 +194,7 @@ void FragmentTracker::handle_owner_reply(Entry& entry, std::uint32_t offset, Ver
   const bool is_complete = reply == kIntactDatagramReply || reply == kCorruptDatagramReply;
   if (datagram.state == Datagram::State::kEndedLocally) {
     if (is_complete) {  // With other clients' fragments, which repeat or contradict the local ones.
-      publish_verdict(entry, kNoTag, kMalformedVerdict);
+      publish_verdict(entry, FragmentRequest::Type::kReject, kMalformedVerdict);
     }
   } else if (is_complete) {
     submit_decision(entry, datagram.assembler.make_first_steps(reply == kCorruptDatagramReply));

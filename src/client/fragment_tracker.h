@@ -135,7 +135,7 @@ class FragmentTracker {
   void share_datagram(Entry& entry, TimePoint now);
   void submit_request(Entry& entry, std::uint32_t tag, FragmentRequest request);
   void share_fragment(Entry& entry, const FragmentHeader& header);
-  void publish_verdict(Entry& entry, RequestTag tag, Verdict verdict);
+  void publish_verdict(Entry& entry, FragmentRequest::Type type, Verdict verdict);
   void submit_decision(Entry& entry, const AnyPacketSteps& steps);
   /// Leaves the state kOpen.
   void close_datagram(Datagram& datagram, Datagram::State state);

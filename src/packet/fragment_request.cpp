@@ -67,7 +67,7 @@ std::optional<FragmentRequest> decode_fragment_request(const Ipv6Request& reques
   EncodedFields fields{};
   std::memcpy(&fields, &request.key, sizeof fields);
   const std::uint32_t begin = request.sequence >> 16U;
-  if (fields.type > FragmentRequest::Type::kWithdraw ||
+  if (fields.type > FragmentRequest::Type::kReject ||
       fields.checksum_type > FragmentChecksum::Type::kCrc ||
       get_action(fields.verdict) >= Action::kSkip) {
     return std::nullopt;

@@ -27,6 +27,9 @@ struct FragmentRequest {
     kPublish = 1,
     /// Takes the fragments of `part_id` from incomplete datagrams. Those get kWithdrawnReply.
     kWithdraw = 2,
+    /// As kPublish, if the owner has the fragment of `part_id`, and otherwise without effect. No
+    /// result waits for it, so it can arrive after the identifier's reuse.
+    kReject = 3,
   };
 
   Type type = Type::kAdd;
@@ -35,7 +38,7 @@ struct FragmentRequest {
   std::uint64_t part_id = 0;
   /// Without `datagram_id`, `splits_tcp_header` and `tcp_bytes`.
   FragmentHeader header{};
-  /// Of kPublish.
+  /// Of kPublish and kReject.
   Verdict verdict{};
 };
 

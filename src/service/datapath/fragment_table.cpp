@@ -18,6 +18,12 @@ void FragmentTable::add_request(const Key& key, const FragmentRequest& request,
                              std::chrono::milliseconds(to_tick_ms(now) - origin.submission_ms) +
                              settings_.max_hold - settings_.max_hold / 32;
   const Fragment fragment{request, origin, attempt, deadline};
+  if (request.type == FragmentRequest::Type::kReject) {
+    if (!replace_request(key, fragment, now)) {
+      listener_.send_fragment_reply(key, origin, kMalformedVerdict);
+    }
+    return;
+  }
   const bool is_resent = attempt != Attempt::kFirst;
   const bool may_be_known = is_resent || request.type == FragmentRequest::Type::kPublish;
   if (!may_be_known || !replace_request(key, fragment, now)) {

@@ -4,6 +4,7 @@
 
 #include <deque>
 #include <map>
+#include <memory>
 
 #include "client/fragment_tracker.h"
 #include "packet/packet_parser.h"
@@ -12,7 +13,7 @@
 
 namespace flowring {
 
-/// FragmentTrackers, one FragmentTable and a MapTracker, in simulated time and without failures.
+/// FragmentTrackers, one FragmentTable and a MapTracker, in simulated time.
 class FragmentCluster final : private FragmentTable::Listener {
  public:
   static constexpr std::size_t kClientCount = 3;
@@ -60,6 +61,15 @@ class FragmentCluster final : private FragmentTable::Listener {
       results.push_back(verdict.value_or(kNotIpVerdict));
     }
     return results;
+  }
+
+  /// The next owner has no fragments. The requests that this one holds get `verdict`.
+  void replace_owner(Verdict verdict) {
+    std::destroy_at(&table);
+    std::construct_at(&table, settings, static_cast<FragmentTable::Listener&>(*this));
+    for (const auto& [batch_id, request] : std::exchange(held_requests_, {})) {
+      request.tracker->handle_verdict(request.id, verdict, now_);
+    }
   }
 
   FragmentTracker& get_tracker(std::size_t client_index) { return clients_[client_index].tracker; }

@@ -176,6 +176,26 @@ TYPED_TEST(FragmentTrackerTest, late_duplicate_joins_the_next_datagram_as_in_lin
   EXPECT_THAT(this->take_verdicts(), ElementsAre(kAccepted, kAccepted, kDenied, kDenied, kOrphan));
 }
 
+TYPED_TEST(FragmentTrackerTest, rejection_of_a_duplicate_joins_no_datagram_at_the_next_owner) {
+  this->submit_fragment(kRemainder, kMalformedVerdict, 1);
+  this->advance_time(5ms);
+  this->submit_fragment(kFirst, kAccepted, 0);
+  while (this->cluster_.request_count < 2) {
+    this->advance_time(1ms);
+  }
+  // Client 0 completes the datagram, and so does the owner, with client 1's duplicate.
+  this->submit_fragment(kRemainder, kAccepted, 0);
+  this->advance_time(1ms);
+  ASSERT_EQ(this->cluster_.table.get_fragment_count(), 2);
+  this->cluster_.replace_owner(kMalformedVerdict);
+  this->wait_for_verdicts();
+
+  this->submit_fragment(kRemainder, kAccepted, 1);
+  this->advance_time(5ms);
+  this->submit_fragment(kFirst, kAccepted, 2);
+  this->expect_datagram_verdicts();
+}
+
 TYPED_TEST(FragmentTrackerTest, duplicate_joins_no_datagram_after_the_orphan_timeout) {
   for (const std::size_t client_index : {0, 1}) {
     this->submit_fragment(kFirst, kAccepted);
