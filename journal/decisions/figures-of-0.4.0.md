@@ -22,6 +22,43 @@ A run with * refused or timed out packets, so it does not count: three of 0.2.0 
 The host withheld 69 s of CPU time during the first round of 0.2.0, and 2 to 9 s during each other round. Two runs a side do not establish the ratios of first packets and TCP connections:
 other guests gave 0.93 (below) and [0.86 to 0.89](first-packet-branches.md) for first packets. The bridge's share varies with the rate of `testpmd`, which was 8 to 12 M frames/s.
 
+### The rate within the latency limit
+
+`T1-search --duration 1.5 --warm-up 2 --connections 5M --capacity 16M --rate 21M` ran alternately on another such guest, with 28 card cores. The limit of the p99 is 50 µs, or twice the echo's p99 if that is more.
+A step that fails a packet misses the limit. Each search was stopped after 76 s; an unfinished one gives its last lower bound.
+
+| M verdicts/s per card core | 0.2.0 | 090328b2 | Ratio | Target |
+|---|---|---|---|---|
+| Dedicated | 0.446 (limit 88 µs), no rate, 0.079 (63 µs, unfinished) | 0.012 (unfinished), 0.079, 0.094 | 1.0 | 3: **missed** |
+| `--embedded` | 0.243 (54 µs), 0.204, 0.223 | 0.056 (unfinished), 0.188, 0.145 | **0.65** | 5: **missed** |
+
+The p99 changes little with the rate, so a few microseconds move the result severalfold, and the dedicated ratio is weak evidence. The steps that all searches share compare better. Cells have each run's p50 / p99 in µs:
+
+| Layout, M packets/s | 0.2.0 | 090328b2 |
+|---|---|---|
+| Dedicated, 21 | 13.4 / 125, 11.1 / 77, 13.2 / 148 | 15.2 / 91, 12.7 / 81, 14.2 / 90 |
+| Dedicated, 10.5 | 8.7 / 83, 9.3 / 79, 8.8 / 79 | 10.0 / 81, 10.1 / 77, 8.3 / 68 |
+| Embedded, 21 | 6.8 / 64, 8.6 / 71, 6.3 / 61 | 10.5 / 80, 7.5 / 87, 7.7 / 83 |
+| Embedded, 10.5 | 4.9 / 59, 5.1 / 59, 4.4 / 60 | 8.4 / 78, 5.6 / 59, 5.1 / 70 |
+| Embedded, 5.25 | 3.3 / 54, 3.2 / 49, 2.8 / 48 | 3.8 / 66, 3.0 / 48, 3.4 / 50 |
+
+**Embedded steering has a longer tail than in 0.2.0:** at 21 M packets/s the median p99 is 83 µs against 64, and the ranges do not overlap. These runs did not trace the cause; [latency-tail.md](latency-tail.md) has earlier traces.
+
+### Against other programs
+
+090328b2 ran these on the same guest, after each of its searches.
+
+| Command | Runs | Target |
+|---|---|---|
+| `bench/table_lookup/table_lookup`, times `rte_hash` | IPv4 1.78, 1.80, 1.75; IPv6 1.84, 1.88, 1.94 | 3: **missed** |
+| `bench/run.py T5 --full --duration 5`, M verdicts/s per core | 2.19, 2.32, 3.07 | |
+| Redis in those runs, M GET/s per core | 0.65, 0.58, 0.71 | |
+| Their ratio | 3.4, 4.0, 4.3 | 10: **missed** |
+
+The lookup's ratios are below the 2.4 and 2.65 of 64717f2. Those came from an Intel guest, and that commit was not run on this one, so the runs do not tell whether the CPU or the code differs.
+
+The other current rows have their runs in [large-table.md](large-table.md), [crowded-hosts.md](crowded-hosts.md#with-the-later-packet-path), [failover-at-peak.md](failover-at-peak.md#the-promotion-time-of-each-partition) and [scale-out.md](scale-out.md).
+
 ## Development builds against 0.2.0
 
 00c12bce and 0.2.0 (09ed483), the fastest earlier release, ran alternately on an otherwise idle AMD EPYC guest with 32 cores. No verdict was wrong.
@@ -97,3 +134,15 @@ flooded servers a second. One run on an idle 32-vCPU EPYC guest, at 84 M packets
 | Six-packet TCP connections/s | `compare` | 4.5 M (4.1–4.8) | 1.05 | 1.6×: **missed** | 00c12bce |
 | Frames/s through the client library, one core | `compare` | 53 M (52–56) | 2.1 | 2×: met | 00c12bce |
 | Frames/s per core of the DPDK bridge, on memif | `T13 --duration 2.5`, as root | 4.6 M (3.4–5.2), 55% of `testpmd` | | 80%: **missed** | a82bf4c |
+| Verdicts/s per card core within a p99 of 50 µs, dedicated | `T1-search --duration 1.5 --warm-up 1 --connections 5M --capacity 16M --rate 42M` | 0.07 M | 0.9 to 1 | 3 M: **missed** | after e26a5139 |
+| The same, steered by the clients | Add `--embedded` | 0.27 M | 0.71 | 5 M: **missed** | after e26a5139 |
+| Table lookups against DPDK's `rte_hash`, IPv4 and IPv6 † | `bench/table_lookup/table_lookup` | 2.4×, 2.65× | | 3×: **missed** | 64717f2 |
+| Verdicts/s per core with every link on UDP † | `T5 --full --duration 5` | 2.3 M, 4.2× Redis GET | | 10×: **missed** | 64717f2 |
+| Worst delay after a card's crash and pause, embedded, at 70% load | `T7 --layout embedded --roles service --events 3 --rate 152M` | 100 and 163 ms; medians 42 and 45 | | 25 and 50 ms: **missed** | df420dc4 |
+| Rate of 987 service cards against that of 48 † | `T10` | 19% | | 20%: **missed** | 64717f2 |
+| Rate with 505 M records against that with 150 M | `T6-T7 --layout large --events 1` | 63%, with refusals | | 80%: **missed** | before 3ca763f6 |
+| Peak packets/s on 64 hosts, with 151 M connections ‡ | `flowring generate` on each host | 500 M; 382 M with 972 failed packets on slower hosts | | 1 G, with 1 G connections: **missed** | db6b4aa, c9ec21b |
+| Failed packets on those hosts at 70% load ‡ | The same | 0 when a host was destroyed; 186,162 when a card was added beside two slow hosts | | 0: **missed** | c9ec21b |
+
+† On an Intel Ice Lake guest that lost up to 27% of its CPU time to the host.
+‡ 8-core guests joined by software tunnels with a round trip of 2 ms.
