@@ -274,10 +274,7 @@ bool FlowLog::apply_item(const FlowLogItem& item) {
       log.insert_records(records);
       return;
     }
-    // The exporter may have acknowledged later positions without ever getting these records.
-    visit_flow_records(records, [&](const FlowRecord& record) {
-      log.append_record(record, store_.get_header(partition).term);
-    });
+    log.merge_records(records, store_.get_header(partition).term);
   };
   exporter->update_log(get_log_index(partition, static_cast<FlowLogKind>(item.kind)), update_log);
   return true;

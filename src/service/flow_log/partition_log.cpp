@@ -2,6 +2,8 @@
 
 #include <cstring>
 
+#include <boost/unordered/unordered_flat_set.hpp>
+
 namespace flowring {
 
 ByteSpan PartitionLog::append_record(const FlowRecord& record, RingVersion term) {
@@ -11,6 +13,23 @@ ByteSpan PartitionLog::append_record(const FlowRecord& record, RingVersion term)
   std::memcpy(&bytes_[offset + offsetof(FlowRecord, position)], &last_position_,
               sizeof last_position_);
   return get_records().subspan(offset);
+}
+
+void PartitionLog::merge_records(ByteSpan records, RingVersion term) {
+  boost::unordered_flat_set<std::uint64_t> missing_serial_numbers;
+  visit_flow_records(records, [&](const FlowRecord& record) {
+    missing_serial_numbers.insert(record.serial_number);
+  });
+  visit_flow_records(get_records(), [&](const FlowRecord& record) {
+    if (record.position >> 32U >= term) {
+      missing_serial_numbers.erase(record.serial_number);
+    }
+  });
+  visit_flow_records(records, [&](const FlowRecord& record) {
+    if (missing_serial_numbers.erase(record.serial_number) != 0) {
+      append_record(record, term);
+    }
+  });
 }
 
 void PartitionLog::insert_records(ByteSpan records) {

@@ -23,6 +23,10 @@ class PartitionLog {
   /// Adds `record` as the owner in `term`, and returns the stored copy. Its position exceeds those
   /// of all earlier terms, also of records that this copy has never had.
   ByteSpan append_record(const FlowRecord& record, RingVersion term);
+  /// Adds another copy's `records` as the owner in `term`, except those that it has added in `term`
+  /// already. One at an earlier term's position does not count: the exporter may have acknowledged
+  /// later positions without ever getting it.
+  void merge_records(ByteSpan records, RingVersion term);
   /// Adds those of the owner's `records` that are neither present nor acknowledged.
   void insert_records(ByteSpan records);
   /// Removes the records up to `position`.

@@ -31,6 +31,20 @@ TEST(PartitionLogTest, backfill_fills_in_around_earlier_writes) {
   EXPECT_THAT(list_serial_numbers(replica), ElementsAre(1, 2, 3, 4));
 }
 
+TEST(PartitionLogTest, merges_add_a_record_once_per_term) {
+  PartitionLog source;
+  PartitionLog owner;
+  owner.insert_records(append_record(source, 1));
+  append_record(source, 2);
+  append_record(source, 2);
+  owner.merge_records(source.get_records(), 2);
+  append_record(source, 3);
+  owner.merge_records(source.get_records(), 2);
+  EXPECT_THAT(list_serial_numbers(owner), ElementsAre(1, 1, 2, 3));
+  owner.acknowledge_records(source.get_last_position());
+  EXPECT_THAT(list_serial_numbers(owner), ElementsAre(1, 2, 3));
+}
+
 TEST(PartitionLogTest, acknowledged_records_do_not_return) {
   PartitionLog owner;
   PartitionLog replica;
