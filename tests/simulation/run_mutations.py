@@ -130,7 +130,7 @@ MUTATIONS = {
         "service/datapath/request_executor_last_card.cpp", "if (needs_result)",
         "if (needs_result && false)"),
     "concurrent_writes": Edit(
-        "service/datapath/request_executor_resend.cpp", "writes.size() > 1 ||", ""),
+        "service/datapath/request_executor_resend.cpp", "writes.size() > 1 &&", "false &&"),
     "reverse_assignment": Edit("conntrack/resent_packet.h", "writes = writes.subspan(index);", ""),
     "refusal_bit": Edit(
         "service/datapath/request_executor_resend.cpp", "writes.front().follows_refusal == 0 &&",

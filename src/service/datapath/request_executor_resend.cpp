@@ -21,6 +21,12 @@ std::uint32_t get_write_group(const FlowId& id, std::uint64_t packet_number) {
   return id.get_hash() ^ static_cast<std::uint32_t>(packet_number);
 }
 
+/// After `max_hold`, the packet's next write may have had its `timeout`. That write then has no
+/// second attempt, and the later packets of the ingress would overtake a held one.
+bool may_await_write(const RequestOrigin& origin, Duration max_hold, TimePoint now) {
+  return std::chrono::milliseconds(to_tick_ms(now) - origin.first_send_ms) < max_hold;
+}
+
 }  // namespace
 
 EarlierAttempts RequestExecutor::find_attempts(Partition& partition, const FlowId& id,
@@ -58,7 +64,8 @@ template <typename Address>
       !attempts.assigned_verdict && !writes.empty() && writes.front().follows_refusal == 0 &&
       can_decide_again(request, attempts, staged.slot->value, staged.decision, now_ms)) {
     const std::uint32_t group = get_write_group(request.id, writes.front().packet_number);
-    if (writes.size() > 1 || ambiguous_.has_group(group)) {
+    if ((writes.size() > 1 && may_await_write(origin, state_.get_settings().max_hold, now)) ||
+        ambiguous_.has_group(group)) {
       ambiguous_.add_request(group, {origin, request});
       return kDeferredReply;
     }
@@ -123,13 +130,13 @@ bool RequestExecutor::release_ambiguous_requests(const StagedRequest<Address>& s
   return true;
 }
 
-/// Redirects the packets whose partition has moved, and ends those that have waited for `max_hold`.
+/// Redirects the packets whose partition has moved, and runs those that may wait no longer.
 void RequestExecutor::retry_ambiguous_requests(TimePoint now) {
   const Duration max_hold = state_.get_settings().max_hold;
   const auto can_progress = [&](std::uint32_t group, const RequestOrigin& oldest) {
     const Partition* partition =
         store_.find_partition(store_.to_partition(ambiguous_.get_oldest_id(group)));
-    return now - oldest.arrival_time >= max_hold || partition == nullptr ||
+    return !may_await_write(oldest, max_hold, now) || partition == nullptr ||
            !partition->accepts_requests(oldest.ring_version);
   };
   execute_held_requests(ambiguous_.extract_ready_groups(max_hold / 32, now, can_progress), now);
