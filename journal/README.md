@@ -23,10 +23,10 @@ starts with `Open.` if the bug is not fixed, and with `Superseded by [title](pat
 - [A slow card or host stays, and saved packets fail](bugs/detector/slow-host-fails-other-hosts-packets.md): **open**
 - [Four stalls that were never explained](bugs/detector/unexplained-stalls.md): **open**
 - [No failover ended while the leader's large packets were lost](bugs/links/large-packets-of-the-leader-are-lost.md): **open**
+- [Failovers in a row lost an end record](bugs/monitoring/flow-log-loses-an-end-record.md): **open**
 - [`card add` over a narrow path fails over healthy cards](bugs/placement/card-add-over-a-narrow-path.md): **open**
 - [A re-sent deletion timed out, although the checker saw no refusal](bugs/resends/deletion-times-out-without-a-visible-refusal.md): **open**
 - [A flood discards the results of pending packets](bugs/resends/flood-discards-write-results.md): **open**
-- [Three failures in the last checks](bugs/tools/last-checks-fail-three-cases.md): **open**
 - [Five of 113 mutations went undetected](bugs/tools/undetected-mutations.md): **open**
 
 ## Decisions
@@ -305,6 +305,7 @@ starts with `Open.` if the bug is not fixed, and with `Superseded by [title](pat
 - [An orphan fragment got timeout instead of drop](bugs/fragments/orphan-fragment-times-out.md)
 - [A flood of orphans displaced the frames of saved connections](bugs/fragments/orphan-fragments-displace-other-frames.md): *superseded in part* by [Fragments: reassemble the headers at one owner](decisions/fragment-reassembly.md)
 - [A refused datagram took an older datagram's `accept`](bugs/fragments/refused-datagram-inherits-a-verdict.md): *superseded* by [Fragments: reassemble the headers at one owner](decisions/fragment-reassembly.md)
+- [The rejection of a duplicate joined the next datagram](bugs/fragments/rejection-joins-the-next-datagram.md)
 - [A repeated first fragment left its verdict to the next datagram](bugs/fragments/repeated-first-fragment-leaves-a-verdict.md): *superseded* by [Fragments: reassemble the headers at one owner](decisions/fragment-reassembly.md)
 - [A repeated fragment renewed its verdict without limit](bugs/fragments/repeated-fragment-renews-verdict.md): *superseded* by [Fragments: reassemble the headers at one owner](decisions/fragment-reassembly.md)
 - [`replay` delayed fragments past their record's timeout, and did not retry them](bugs/fragments/replay-delays-and-refuses-fragments.md): *superseded* by [Fragments: reassemble the headers at one owner](decisions/fragment-reassembly.md)
@@ -395,11 +396,12 @@ starts with `Open.` if the bug is not fixed, and with `Superseded by [title](pat
 - [A controller that was cut off lost the failure events](bugs/monitoring/cut-off-controller-loses-events.md)
 - [The dashboard and `status` showed false figures](bugs/monitoring/dashboard-shows-false-figures.md)
 - [A host without a supervisor looked healthy](bugs/monitoring/dead-supervisor-is-not-reported.md)
-- [Failovers in a row lost an end record](bugs/monitoring/flow-log-loses-an-end-record.md)
+- [Failovers in a row lost an end record](bugs/monitoring/flow-log-loses-an-end-record.md): **open**
 - [A key file that its group could read was accepted](bugs/monitoring/group-can-read-key-file.md)
 - [`status` said healthy with most hosts down, or without a controller or etcd member](bugs/monitoring/healthy-without-redundancy.md)
 - [A long flow log stalled its card during a backfill](bugs/monitoring/long-flow-log-stalls-a-backfill.md)
 - [`policy_sets_lost` raised no alert](bugs/monitoring/lost-policy-sets-raise-no-alert.md)
+- [Merges multiplied a flow log until it overflowed](bugs/monitoring/merges-multiply-the-flow-log.md)
 - [`same_host_partition_count` was 0 while one host had the only complete copies](bugs/monitoring/same-host-count-ignores-incomplete-copies.md)
 - [`policy show` and `settings show` printed nothing without the store](bugs/monitoring/show-fails-without-store.md)
 - [A command gave the admin token to whoever listened on the controller's loopback port](bugs/monitoring/token-leaks-on-loopback.md)
@@ -445,6 +447,7 @@ starts with `Open.` if the bug is not fixed, and with `Superseded by [title](pat
 - [A dropped packet acted after a rollback](bugs/resends/dropped-packet-acts-after-a-rollback.md)
 - [A flood discards the results of pending packets](bugs/resends/flood-discards-write-results.md): **open**
 - [After a gap in the result log, two segments can swap their order](bugs/resends/gap-reorders-two-segments.md): *superseded* by [After a gap, a payload is accepted only if no order-dependent write has followed its first attempt](decisions/order-dependent-writes.md)
+- [A held second attempt got its verdict after later packets](bugs/resends/held-packet-is-overtaken.md)
 - [A local card's join made a client send packets again](bugs/resends/local-card-join-resends-packets.md)
 - [A packet whose result was lost was dropped by the record of its next write](bugs/resends/next-write-after-a-gap.md)
 - [Another ingress's earlier write counted as a later packet](bugs/resends/other-ingress-counts-as-a-later-packet.md)
@@ -486,7 +489,7 @@ starts with `Open.` if the bug is not fixed, and with `Superseded by [title](pat
 - [The test of a distant host failed on a busy machine](bugs/tools/delay-line-starves.md)
 - [The cluster fault tests ran only as root, and never timed out](bugs/tools/fault-tests-run-only-as-root.md)
 - [`generate` exited with 0 on a stopped cluster, and reported losses after its own pause](bugs/tools/generator-reports-wrongly.md)
-- [Three failures in the last checks](bugs/tools/last-checks-fail-three-cases.md): **open**
+- [Three failures in the last checks](bugs/tools/last-checks-fail-three-cases.md)
 - [Fault tests were loosened](bugs/tools/loosened-fault-tests.md)
 - [The manual contradicted itself](bugs/tools/manual-contradicts-itself.md)
 - [The manual disagreed with itself on second attempts](bugs/tools/manual-disagrees-on-second-attempts.md)

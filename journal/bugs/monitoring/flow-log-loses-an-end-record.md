@@ -1,5 +1,7 @@
 # Failovers in a row lost an end record
 
+Open. The sequence below is fixed, but `simulator --flow-log --seed 730013236` still loses an end record on 4f2e0957 and 1fb01039, as 1 of about 50,000 such seeds. Its deletion times out during four failovers within 70 ms of a partition that was still recovering from a fifth. No card died. The cause is not analysed.
+
 `simulator --flow-log` lost one end record in 1 of 8,000 seeds on df420dc4 (513004638), and in 1 of 14,000 on 393c0cb5 (523009253). No card died. Both traces have these steps:
 
 1. A partition has three copies during a move. Its owner A deletes a connection. The tombstone and the end record reach B, but not C.
