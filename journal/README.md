@@ -98,6 +98,7 @@ starts with `Open.` if the bug is not fixed, and with `Superseded by [title](pat
 - [The HTTP server](decisions/http-server.md)
 - [Idle strategy](decisions/idle-strategy.md)
 - [Idle timers across a failover](decisions/idle-timers.md)
+- [Independent check of 0.4.0](decisions/independent-check-of-0.4.0.md)
 - [The interface card and the client at chassis rates](decisions/interface-and-client-speed.md)
 - [How an interface card stores pending packets](decisions/interface-card-layout.md)
 - [An overloaded interface card keeps its rate, and spares quiet clients](decisions/interface-card-overload.md)
