@@ -14,6 +14,7 @@ starts with `Open.` if the bug is not fixed, and with `Superseded by [title](pat
 - [The start of a flood gets a healthy card failed over](bugs/admission/flood-onset-fails-over-a-healthy-card.md): **open**
 - [A long polling gap timed out control packets](bugs/client/polling-gap-times-out-control-packets.md): **open**
 - [A resumed embedded client failed a tenth of its backlog](bugs/client/resumed-embedded-client-fails-packets.md): **open**
+- [Two seeds drop an RST that the checker does not permit](bugs/connections/two-resets-get-wrong-drops.md): **open**
 - [An interface card with short stops was not failed over](bugs/detector/briefly-stopped-interface-card-stays.md): **open**
 - [The full chassis times out packets on a guest that stalls](bugs/detector/chassis-times-out-without-a-fault.md): **open**
 - [A cut from the host of the only interface card fails saved packets](bugs/detector/cut-from-the-only-interface-host.md): **open**
@@ -247,6 +248,7 @@ starts with `Open.` if the bug is not fixed, and with `Superseded by [title](pat
 - [RST validation is weaker than Linux's](bugs/connections/reset-validation-is-inexact.md): *superseded* by [A stale RST after a failover, and the two limits of RST validation](decisions/reset-limits.md)
 - [A stale RST was accepted 680 ms after a failover](bugs/connections/stale-reset-accepted-after-failover.md)
 - [A stray SYN replaced an open connection's devices](bugs/connections/stray-syn-replaces-devices.md)
+- [Two seeds drop an RST that the checker does not permit](bugs/connections/two-resets-get-wrong-drops.md): **open**
 - [A packet that was submitted in time was dropped as unknown](bugs/connections/waiting-packet-is-dropped-as-unknown.md): *superseded* by [One expiry predicate, on the owner's clock](decisions/one-expiry-predicate.md)
 
 ## Bugs: detector
